@@ -41,10 +41,6 @@ type Cache interface {
 type BlockableCache interface {
 	// IsBlocked reports whether the cluster is late with one of those. Other clients then wait only for Expire.
 	IsBlocked() bool
-	// IsExpiryIncomplete reports whether one of those may keep an old size in use, although Expire has returned.
-	IsExpiryIncomplete() bool
-	// CancelBlockingReads fails the reads that have done so for too long.
-	CancelBlockingReads()
 }
 
 // CacheSet holds this client's caches of one file, and the subscription that keeps them
@@ -131,26 +127,10 @@ func (s *CacheSet) Expire() {
 }
 
 // IsBlocked implements kvclient.Subscriber.
-func (s *CacheSet) IsBlocked() bool { return s.hasBlockableCache(BlockableCache.IsBlocked) }
-
-// IsExpiryIncomplete implements kvclient.Subscriber.
-func (s *CacheSet) IsExpiryIncomplete() bool {
-	return s.hasBlockableCache(BlockableCache.IsExpiryIncomplete)
-}
-
-// CancelBlockingReads implements kvclient.Subscriber.
-func (s *CacheSet) CancelBlockingReads() {
-	for _, cache := range *s.caches.Load() {
-		if blockable, isBlockable := cache.(BlockableCache); isBlockable {
-			blockable.CancelBlockingReads()
-		}
-	}
-}
-
-func (s *CacheSet) hasBlockableCache(isMatch func(BlockableCache) bool) bool {
+func (s *CacheSet) IsBlocked() bool {
 	return slices.ContainsFunc(*s.caches.Load(), func(cache Cache) bool {
 		blockable, isBlockable := cache.(BlockableCache)
-		return isBlockable && isMatch(blockable)
+		return isBlockable && blockable.IsBlocked()
 	})
 }
 

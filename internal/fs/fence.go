@@ -35,7 +35,7 @@ func (file *File) getLockSession() uint64 {
 func (file *File) fenceByHolders(isSelected func(lockHolder) bool) *File {
 	fenced := &File{
 		fileSystem: file.fileSystem, open: file.open, flags: file.flags, isDirectory: file.isDirectory, reader: file.reader, writer: file.writer,
-		writebackObserver: file.writebackObserver, fenceSessionID: new(file.findFenceSession(isSelected)),
+		fenceSessionID: new(file.findFenceSession(isSelected)),
 	}
 	fenced.isClosed.Store(file.isClosed.Load())
 	return fenced

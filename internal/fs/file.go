@@ -33,8 +33,6 @@ type File struct {
 	isClosed    atomic.Bool
 	// fenceSessionID, if not nil, replaces the session of the file's own locks. See fenceByHolders.
 	fenceSessionID *uint64
-	// writebackObserver may be nil.
-	writebackObserver WritebackObserver
 }
 
 // newFile adds a handle to the open table. It must precede the read or the
@@ -190,9 +188,6 @@ func (file *File) commitWrite(ctx context.Context, request content.WriteRequest,
 	if err != nil {
 		return 0, convertFenceError(err, fenceIndex)
 	}
-	if request.ReturnsPreviousHeader {
-		file.writebackObserver.ObserveWriteback(result.PreviousHeader.GetTimestamp(), result.Header.GetTimestamp())
-	}
 	return result.Header.GetField(wire.ExtentFieldLength), nil
 }
 
@@ -273,11 +268,6 @@ func (file *File) Seek(ctx context.Context, offset int64, whence int) (int64, er
 // CopyRange copies from one snapshot of source in one atomic write, and returns
 // the count. The count is short at the end of source, and at most 1 GiB.
 func (file *File) CopyRange(ctx context.Context, credentials Credentials, source *File, sourceOffset, offset, length int64) (int64, error) {
-	return file.CopyRangeIf(ctx, credentials, source, sourceOffset, offset, length, func(int64) bool { return true })
-}
-
-// CopyRangeIf is CopyRange, but changes nothing and returns 0 unless acceptsCount returns true for the count.
-func (file *File) CopyRangeIf(ctx context.Context, credentials Credentials, source *File, sourceOffset, offset, length int64, acceptsCount func(int64) bool) (int64, error) {
 	length = min(length, maxCopyLength)
 	view, err := source.OpenView(ctx, sourceOffset, length)
 	if err != nil {
@@ -288,9 +278,6 @@ func (file *File) CopyRangeIf(ctx context.Context, credentials Credentials, sour
 	// The kernel misses this case when two names or two appenders give the file two kernel inodes.
 	if source.GetInode() == file.GetInode() && offset < sourceOffset+length && sourceOffset-length < offset {
 		return 0, fmt.Errorf("copy of %d bytes from offset %d to offset %d of one file overlaps: %w", length, sourceOffset, offset, syscall.EINVAL)
-	}
-	if !acceptsCount(length) {
-		return 0, nil
 	}
 	if err := file.Write(ctx, credentials, &viewReader{ctx, view, sourceOffset}, offset, length); err != nil {
 		return 0, err

@@ -156,10 +156,6 @@ type blockedCache struct {
 
 func (c *blockedCache) IsBlocked() bool { return c.isBlocked.Load() }
 
-func (*blockedCache) IsExpiryIncomplete() bool { return false }
-
-func (*blockedCache) CancelBlockingReads() {}
-
 func (c *blockedCache) Refresh(ctx context.Context, version fs.ContentVersion) error {
 	for c.isBlocked.Load() {
 		time.Sleep(refreshDuration)

@@ -23,15 +23,6 @@ const (
 // errFileChanged means that a conditional write had no effect.
 var errFileChanged = errors.New("file changed before the write")
 
-// WritebackObserver learns which versions of a file differ only by a commit of WriteChanges. It must be comparable.
-type WritebackObserver interface {
-	// ObserveWriteback gets the timestamps of the versions before and after such a commit.
-	ObserveWriteback(previousTimestamp, timestamp int64)
-}
-
-// SetWritebackObserver must precede every other use of the file.
-func (file *File) SetWritebackObserver(observer WritebackObserver) { file.writebackObserver = observer }
-
 // byteRun is the interval [start, end) of a buffer.
 type byteRun struct {
 	start, end int64
@@ -119,12 +110,11 @@ func (c *changedBytes) clipRuns(size int64) {
 // commitScope is equal for the writebacks that can share a commit.
 type commitScope struct {
 	fenceSessionID      uint64
-	observer            WritebackObserver
 	clearsPrivilegeBits bool
 }
 
 func (file *File) getCommitScope(credentials Credentials) commitScope {
-	return commitScope{file.getLockSession(), file.writebackObserver, credentials.clearsPrivilegeBits()}
+	return commitScope{file.getLockSession(), credentials.clearsPrivilegeBits()}
 }
 
 // buildInlineWrite keeps data, which must not change afterwards.
@@ -136,7 +126,7 @@ func (file *File) buildInlineWrite(data []byte, offset int64) *wire.Operation {
 // writeConditionally returns errFileChanged if a condition of operations fails.
 func (file *File) writeConditionally(ctx context.Context, credentials Credentials, data []byte, offset int64, operations ...*wire.Operation) error {
 	_, err := file.write(ctx, credentials, content.WriteRequest{
-		Offset: offset, Data: bytes.NewReader(data), Length: int64(len(data)), Operations: operations, ReturnsPreviousHeader: file.writebackObserver != nil,
+		Offset: offset, Data: bytes.NewReader(data), Length: int64(len(data)), Operations: operations,
 	})
 	if isConditionError(err) {
 		return errFileChanged

@@ -1,15 +1,10 @@
 package fs_test
 
 import (
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 )
-
-type commitCounter struct{ atomic.Int32 }
-
-func (c *commitCounter) ObserveWriteback(_, _ int64) { c.Add(1) }
 
 func TestSmallConcurrentWriteChangesShareCommits(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
@@ -17,15 +12,14 @@ func TestSmallConcurrentWriteChangesShareCommits(t *testing.T) {
 		const callCount = 128
 		client, expected := cluster.openClient(), make([]byte, 3*(callCount-1))
 		client.writeFile("file", expected)
-		var commitCount commitCounter
 		file := client.openFile("file")
-		file.SetWritebackObserver(&commitCount)
+		requestCount := cluster.countRequests(client)
 		runConcurrently(callCount, func(index int) {
 			data := []byte{0, byte(index + 1), 0}
 			copy(expected[3*index:], data)
 			assert.NoError(t, file.WriteChanges(t.Context(), superuser, data, make([]byte, 3), int64(3*index)))
 		})
 		assert.Equal(t, expected, client.readFile("file"))
-		assert.Less(t, commitCount.Load(), int32(callCount/2))
+		assert.Less(t, requestCount.Load(), int64(callCount/2))
 	})
 }

@@ -32,8 +32,6 @@ var errBacklog = errors.New("inline extents exceed the backlog limit")
 type Result struct {
 	// Header is the value of the stat key after the write, and before the caller's operations.
 	Header *wire.Value
-	// PreviousHeader is nil, or that value before the write.
-	PreviousHeader *wire.Value
 	// Values holds one element for each of the caller's operations with ReturnsValue.
 	Values []*wire.Value
 	// Outcome describes the delegation that the commit has asked for or checkpointed.
@@ -145,12 +143,7 @@ func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write chan
 
 	outcome, err := s.kv.Commit(ctx, &wire.Transaction{Id: id, AnchorGroup: write.inode, Operations: operations, MayShareCommand: write.mayShareCommand})
 	if err == nil {
-		result, values := &Result{Outcome: outcome}, outcome.Values
-		if operations[0] != touch && operations[0].ReturnsValue {
-			result.PreviousHeader, values = values[0], values[1:]
-		}
-		result.Header, result.Values = values[0], values[1:]
-		return result, nil
+		return &Result{Outcome: outcome, Header: outcome.Values[0], Values: outcome.Values[1:]}, nil
 	}
 	failure, isConditionFailure := errors.AsType[*kvclient.ConditionError](err)
 	switch {

@@ -30,8 +30,6 @@ type WriteRequest struct {
 	// MayShareCommit lets an append commit together with concurrent ones that have
 	// equal Operations, which then run once for all of them.
 	MayShareCommit bool
-	// ReturnsPreviousHeader requests Result.PreviousHeader. It excludes MayShareCommit.
-	ReturnsPreviousHeader bool
 }
 
 // Writer writes through one open handle of a file, so that sequential writes
@@ -141,8 +139,5 @@ func buildChange(inode uint64, request WriteRequest, extent *wire.Extent) change
 		mode, write.appendLength = wire.WriteExtent_APPEND, request.Length
 	}
 	write.mutations = []*wire.Operation{buildWriteExtent(inode, &wire.WriteExtent{Mode: mode, Extent: extent, CanBeStaged: len(extent.Data) >= minStagedLength})}
-	if request.ReturnsPreviousHeader {
-		write.mutations = append([]*wire.Operation{kvclient.Check(inode, schema.StatKey()).WithReturnedValue()}, write.mutations...)
-	}
 	return write
 }

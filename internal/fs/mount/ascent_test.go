@@ -37,13 +37,10 @@ func openMovedDirectory(t *testing.T, mounts mountPair, parentName string) (form
 }
 
 // startHiddenUserPair is startMountPair with a threadIDFilter on the first mount.
-func startHiddenUserPair(t *testing.T, lacksHandles bool) mountPair {
+func startHiddenUserPair(t *testing.T) mountPair {
 	requireFUSE(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
 	addFilter := func(handler fuse.RawFileSystem) fuse.RawFileSystem {
-		if lacksHandles {
-			mount.DisableHandlesOf(handler)
-		}
 		return threadIDFilter{handler}
 	}
 	mounts := mountPair{mount.StartIntercepted(t, openFileSystem(t, cluster), addFilter), createMountPoint(t)}
@@ -52,8 +49,7 @@ func startHiddenUserPair(t *testing.T, lacksHandles bool) mountPair {
 }
 
 func TestUninspectableCallerNeverReachesFormerParent(t *testing.T) {
-	t.Run("privileged", func(t *testing.T) { checkFormerParentIsUnreachable(t, startHiddenUserPair(t, false)) })
-	t.Run("unprivileged", func(t *testing.T) { checkFormerParentIsUnreachable(t, startHiddenUserPair(t, true)) })
+	checkFormerParentIsUnreachable(t, startHiddenUserPair(t))
 }
 
 func checkFormerParentIsUnreachable(t *testing.T, mounts mountPair) {
@@ -76,7 +72,7 @@ func checkFormerParentIsUnreachable(t *testing.T, mounts mountPair) {
 }
 
 func TestUninspectableCallerNeverReachesMovedFormerParent(t *testing.T) {
-	mounts := startHiddenUserPair(t, true)
+	mounts := startHiddenUserPair(t)
 	_, moved := openMovedDirectory(t, mounts, "parent")
 	require.NoError(t, unix.Rename(mounts[1]+"/parent", mounts[1]+"/renamed"))
 	require.NoError(t, unix.Mkdir(mounts[0]+"/parent", 0o755))
@@ -86,7 +82,7 @@ func TestUninspectableCallerNeverReachesMovedFormerParent(t *testing.T) {
 }
 
 func TestPlaceholderStaysWithinBindMount(t *testing.T) {
-	mounts, volumePath := startHiddenUserPair(t, true), t.TempDir()
+	mounts, volumePath := startHiddenUserPair(t), t.TempDir()
 	require.NoError(t, unix.Mkdir(mounts[0]+"/volume", 0o755))
 	require.NoError(t, unix.Mount(mounts[0]+"/volume", volumePath, "", unix.MS_BIND, ""))
 	t.Cleanup(func() { assert.NoError(t, unix.Unmount(volumePath, unix.MNT_DETACH)) })
@@ -116,34 +112,28 @@ func TestUninspectableCallerNeverReachesLockedFormerParent(t *testing.T) {
 }
 
 func TestLastComponentIsNeverTheFormerParent(t *testing.T) {
-	requireFUSE(t)
-	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
-	privileged, unprivileged := createMountPoint(t), createMountPoint(t)
-	startMount(t, openFileSystem(t, cluster), privileged)
-	startMount(t, openFileSystem(t, cluster), unprivileged).DisableHandles()
-	for mountName, mounts := range map[string]mountPair{"privileged": {privileged, unprivileged}, "unprivileged": {unprivileged, privileged}} {
-		for callName, call := range map[string]func(directory int, path string) error{
-			"chmod": func(directory int, path string) error { return unix.Fchmodat(directory, path, 0o700, 0) },
-			"chown": func(directory int, path string) error { return unix.Fchownat(directory, path, 1, 1, 0) },
-			"utimensat": func(directory int, path string) error {
-				return unix.UtimesNanoAt(directory, path, make([]unix.Timespec, 2), 0)
-			},
-			"O_PATH": func(directory int, path string) error {
-				descriptor, err := unix.Openat(directory, path, unix.O_PATH|unix.O_CLOEXEC, 0)
-				if err != nil {
-					return err
-				}
-				defer unix.Close(descriptor)
-				return unix.Fstat(descriptor, new(unix.Stat_t))
-			},
-		} {
-			t.Run(mountName+" "+callName, func(t *testing.T) {
-				_, moved := openMovedDirectory(t, mounts, mountName+callName)
-				require.ErrorIs(t, call(moved, ".."), unix.ESTALE)
-				require.NoError(t, call(moved, "child"))
-				require.NoError(t, call(moved, "child/.."))
-			})
-		}
+	mounts := startMountPair(t)
+	for callName, call := range map[string]func(directory int, path string) error{
+		"chmod": func(directory int, path string) error { return unix.Fchmodat(directory, path, 0o700, 0) },
+		"chown": func(directory int, path string) error { return unix.Fchownat(directory, path, 1, 1, 0) },
+		"utimensat": func(directory int, path string) error {
+			return unix.UtimesNanoAt(directory, path, make([]unix.Timespec, 2), 0)
+		},
+		"O_PATH": func(directory int, path string) error {
+			descriptor, err := unix.Openat(directory, path, unix.O_PATH|unix.O_CLOEXEC, 0)
+			if err != nil {
+				return err
+			}
+			defer unix.Close(descriptor)
+			return unix.Fstat(descriptor, new(unix.Stat_t))
+		},
+	} {
+		t.Run(callName, func(t *testing.T) {
+			_, moved := openMovedDirectory(t, mounts, callName)
+			require.ErrorIs(t, call(moved, ".."), unix.ESTALE)
+			require.NoError(t, call(moved, "child"))
+			require.NoError(t, call(moved, "child/.."))
+		})
 	}
 }
 

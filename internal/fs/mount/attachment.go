@@ -24,16 +24,19 @@ type attachmentState struct {
 	sharedLock atomic.Pointer[fs.Lock]
 }
 
-func (a *attachmentState) recordLockCall(lock fs.Lock, err error) {
+// recordLockCall reports whether the call has completed the sequence.
+func (a *attachmentState) recordLockCall(lock fs.Lock, err error) bool {
 	switch {
 	case lock.IsFlock:
 	case err == nil:
 		if !a.hasLocked.Swap(true) && a.hasFoundConflict.Load() && lock.Type == fs.LockRead && lock.IsMappingPending {
 			a.sharedLock.Store(&lock)
+			return true
 		}
 	case lock.Type == fs.LockWrite && fs.GetErrno(err) == unix.EAGAIN:
 		a.hasFoundConflict.Store(true)
 	}
+	return false
 }
 
 // claimAttachedMapping precedes a page read of threadID. It fails if another mapping has become the shared memory since the lock.
@@ -44,7 +47,7 @@ func (s *server) claimAttachedMapping(ctx context.Context, threadID uint32, hand
 	}
 	mayBeMapped := make(chan bool, 1)
 	go func() {
-		isMapped, err := caller.HasWritableSharedMapping(threadID, s.connection.device, handle.node.inode)
+		isMapped, err := caller.HasWritableSharedMapping(threadID, s.connection.GetDevice(), handle.node.inode)
 		mayBeMapped <- isMapped || err != nil
 	}()
 	select {

@@ -14,7 +14,7 @@ func TestFirstFaultAfterASharedLockClaimsTheMapping(t *testing.T) {
 	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {
 		firstPath, secondPath := mounts.getPaths("file")
-		writeFile(t, firstPath, []byte{0})
+		writeFile(t, firstPath, make([]byte, 8*mebibyte))
 		require.NoError(t, setRecordLock(openFile(t, firstPath, unix.O_RDONLY), unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
 		lockShared := func(path string) (int, error) {
 			descriptor := openFile(t, path, unix.O_RDWR)
@@ -22,13 +22,18 @@ func TestFirstFaultAfterASharedLockClaimsTheMapping(t *testing.T) {
 			return descriptor, setRecordLock(descriptor, unix.F_OFD_SETLKW, unix.F_RDLCK, 0, 1)
 		}
 		output := openFile(t, t.TempDir()+"/output", unix.O_WRONLY|unix.O_CREAT)
+		var offset int64
 		readMapping := func(descriptor, protection int) error {
-			mapping, err := unix.Mmap(descriptor, 0, 1, protection, unix.MAP_SHARED)
+			offset += mebibyte / 2 // The fault of a page that has been cached since the lock sends no request.
+			mapping, err := unix.Mmap(descriptor, offset, 1, protection, unix.MAP_SHARED)
 			require.NoError(t, err)
 			defer func() { require.NoError(t, unix.Munmap(mapping)) }()
 			_, err = unix.Write(output, mapping)
 			return err
 		}
+		cached, err := unix.Mmap(openFile(t, firstPath, unix.O_RDONLY), 0, 8*mebibyte, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
+		require.NoError(t, err)
+		require.NoError(t, unix.Munmap(cached))
 		first, err := lockShared(firstPath)
 		require.NoError(t, err)
 		second, err := lockShared(secondPath)

@@ -25,8 +25,8 @@ const (
 )
 
 func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if s.isResolvingAlias(&input.InHeader) {
-		return s.answerAliasCheck(input.NodeId, &out.Attr)
+	if s.answerGateStat(&input.InHeader, &out.Attr) {
+		return fuse.OK
 	}
 	if inserted := s.findPlaceholder(&input.InHeader); inserted != nil && inserted.id == input.NodeId {
 		fillKernelOnlyDirectory(&out.Attr)
@@ -74,15 +74,12 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		if input.Valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
-			s.flushNodes(s.inodes.findState(target.inode), nil) // A later writeback would replace the time.
+		update := s.changeAttributes
+		if target.isRegular {
+			update = s.updateFile
 		}
-		change := func(ctx context.Context) (*fs.Attributes, error) {
-			return s.changeAttributes(ctx, input, target)
-		}
-		attributes, err := s.getCache(target).applyUpdate(ctx, &input.InHeader, input.Valid&fuse.FATTR_SIZE != 0, change)
+		attributes, err := update(ctx, input, target)
 		if err == nil {
-			target.cache.sizes.RecordUpdate(attributes.Size)
 			target.permissions.recordReply(attributes, input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0)
 			fillAttributes(&out.Attr, target, attributes)
 		}
@@ -167,18 +164,12 @@ func fillEntry(out *fuse.EntryOut, target *node, attributes *fs.Attributes) {
 
 // fillAttributes fills every reply that reports attributes of target.
 func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
-	if target.isRegular {
-		target.cache.recordReply(attributes)
-	}
 	target.lastAttributes.Store(attributes)
 	target.permissions.recordReply(attributes, false)
 	if attributes.IsDirectory() {
 		target.directoryAttributes.Store(attributes)
 	}
 	encodeAttributes(out, target, attributes)
-	if out.Blocks == 0 && out.Size > 0 && target.isRegular && target.cache.mayHaveDirtyPages() {
-		out.Blocks = 1 // tar takes a file without blocks for one hole, and does not call SEEK_DATA.
-	}
 }
 
 func encodeAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {

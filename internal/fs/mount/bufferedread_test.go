@@ -16,7 +16,7 @@ import (
 func TestBufferedReadsAgreeWithLocalFile(t *testing.T) {
 	runOnMountsWith(t, mount.StartAsOnOldestKernel, func(mounts mountPair) {
 		for seed := range uint64(3) {
-			exerciseFile(t, mounts, seed)
+			exerciseFile(t, mounts, seed, false)
 		}
 	})
 }

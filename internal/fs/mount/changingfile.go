@@ -16,30 +16,28 @@ func (s *server) findRepeatableReply(threadID uint32, parent *node, name string,
 		!s.inspector.WillRequestAttributes(threadID) {
 		return nil
 	}
-	return bound.cache.getRepeatedAttributes()
+	return s.getRepeatedAttributes(bound)
 }
 
 // readFileAttributes returns the attributes that a GETATTR of threadID needs of the regular file target.
 func (s *server) readFileAttributes(ctx context.Context, threadID uint32, target *node) (*fs.Attributes, error) {
 	if s.mayRepeatAttributes(target) && s.inspector.IsOpeningReadOnly(threadID) {
-		return s.fileSystem.RefreshPermissions(ctx, target.cache.getRepeatedAttributes())
+		return s.fileSystem.RefreshPermissions(ctx, s.getRepeatedAttributes(target))
 	}
 	return s.fileSystem.GetAttributes(ctx, target.inode)
 }
 
 // mayRepeatAttributes reports whether the attributes of target cost a round trip, and no handle depends on them.
 func (s *server) mayRepeatAttributes(target *node) bool {
-	return target.cache.lastAttributes.Load() != nil && !target.permissions.hasChangedRemotely.Load() &&
-		!target.cache.isOpen() && !s.fileSystem.HasLeasedAttributes(target.inode)
+	return target.lastAttributes.Load() != nil && !target.permissions.hasChangedRemotely.Load() &&
+		!s.getCache(target).IsOpen() && !s.fileSystem.HasLeasedAttributes(target.inode)
 }
 
-// getRepeatedAttributes returns the last reply with a true version and size. Its own size may be inflated, or of another version.
-func (c *kernelCache) getRepeatedAttributes() *fs.Attributes {
-	repeated := *c.lastAttributes.Load()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.version.Timestamp >= repeated.Version {
-		repeated.Version, repeated.Size = c.version.Timestamp, c.version.Length
+// getRepeatedAttributes returns the last reply for target with a true version and size. Its own size may be of another version.
+func (s *server) getRepeatedAttributes(target *node) *fs.Attributes {
+	repeated := *target.lastAttributes.Load()
+	if version := s.getCache(target).GetVersion(); version.Timestamp > 0 {
+		repeated.Version, repeated.Size = version.Timestamp, version.Length
 	}
 	return &repeated
 }

@@ -34,7 +34,7 @@ type requestContext struct {
 // so none of them times out while the mount completes transfers. Each store call has its own timeout.
 func (s *server) withRequestTimeout(ctx context.Context, byteCount int64) (context.Context, context.CancelFunc) {
 	if byteCount == 0 {
-		return context.WithTimeout(ctx, s.getRequestTimeout(0))
+		return clock.WithCallTimeout(ctx, s.getRequestTimeout(0))
 	}
 	return clock.WithSlidingTimeout(ctx, s.getRequestTimeout(byteCount), func() time.Time { return s.fileSystem.GetLastTransferTime().Add(s.getRequestTimeout(0)) })
 }

@@ -29,7 +29,8 @@ type exercisedFile struct {
 	path              string
 	descriptor, flags int
 	// mapping covers maxExercisedSize. It is made on first use, and then kept.
-	mapping []byte
+	mapping         []byte
+	storesToMapping bool
 }
 
 func (f *exercisedFile) reopen(t *testing.T) {
@@ -48,7 +49,7 @@ func (f *exercisedFile) close(t *testing.T) {
 func (f *exercisedFile) getMapping(t *testing.T) []byte {
 	if f.mapping == nil {
 		protection, flags := unix.PROT_READ, unix.MAP_PRIVATE
-		if f.flags == unix.O_RDWR && hasWritableMappings() {
+		if f.flags == unix.O_RDWR && f.storesToMapping {
 			protection, flags = unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED
 		}
 		var err error
@@ -164,7 +165,7 @@ var writeOperations = exerciserOperations{
 		})]
 	},
 	"store": func(s exerciserStep) []byte {
-		if !hasWritableMappings() {
+		if !s.storesToMapping {
 			return nil
 		}
 		count := copy(s.clipMapping(s.getMapping(s.t)), s.data)
@@ -193,10 +194,13 @@ func openExercisedFile(t *testing.T, directories mountPair, name string) (files 
 	return files, []int{openFile(t, firstPath+".first", unix.O_RDWR|unix.O_CREAT), openFile(t, secondPath+".second", unix.O_RDWR|unix.O_CREAT)}
 }
 
-func exerciseFile(t *testing.T, mounts mountPair, seed uint64) {
+func exerciseFile(t *testing.T, mounts mountPair, seed uint64, storesToMappings bool) {
 	localDirectory, name := t.TempDir(), fmt.Sprint(seed)
 	localFiles, localScratches := openExercisedFile(t, mountPair{localDirectory, localDirectory}, name)
 	files, scratches := openExercisedFile(t, mounts, name)
+	for _, file := range slices.Concat(localFiles, files) {
+		file.storesToMapping = storesToMappings
+	}
 	source := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)})
 	random := rand.New(source)
 	var history []string
@@ -243,7 +247,7 @@ func TestRandomCallsOnTwoMountsAgreeWithLocalFile(t *testing.T) {
 		const workerCount = 5
 		runConcurrently(workerCount, func(index int) {
 			for seed := uint64(index); seed < seedCount; seed += workerCount {
-				exerciseFile(t, mounts, seed)
+				exerciseFile(t, mounts, seed, hasWritableMappings())
 			}
 		})
 	})

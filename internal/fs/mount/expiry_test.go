@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -25,7 +24,7 @@ func getCachedSize(t *testing.T, descriptor int) int64 {
 	return int64(cached.Size)
 }
 
-// The outage lasts until all pages but the held one are gone, so their drop has not waited for the cluster.
+// The outage lasts until all pages are gone, so their drop has not waited for the cluster.
 // There are more dirty pages than background slots, and no two are adjacent.
 func TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
 	requireWritableMappings(t)
@@ -42,17 +41,14 @@ func TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
 	defer file.cluster.Heal()
 	expected[1]++
 	file.write(t, expected[1:2], 1)
-	waitUntil(t, "the pages are dropped", func() bool { return countResidentPages(t, mapping) <= 1 })
-	// munmap waits as this call does. It would keep the mmap_lock of the process that serves the mount.
+	waitUntil(t, "the pages are dropped", func() bool { return countResidentPages(t, mapping) == 0 })
 	var writeback sync.WaitGroup
 	var hasReturned atomic.Bool
 	writeback.Go(func() {
-		assert.NoError(t, unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+		assert.NoError(t, unix.Fsync(descriptor))
 		hasReturned.Store(true)
 	})
-	if isKernelAtLeast(6, 16) { // Earlier kernels write back from temporary pages, for which neither call waits.
-		assert.Never(t, hasReturned.Load, 100*time.Millisecond, time.Millisecond, "the stores are not committed")
-	}
+	assert.Never(t, hasReturned.Load, 100*time.Millisecond, time.Millisecond, "the stores are not committed")
 	file.cluster.Heal()
 	writeback.Wait()
 
@@ -60,7 +56,7 @@ func TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 }
 
-func TestIsolatedMountWithBlockedPageReadInflatesItsSize(t *testing.T) {
+func TestIsolatedMountDropsThePagesBesideABlockedPageRead(t *testing.T) {
 	file, data := startRemoteFile(t), generateBytes(4*mebibyte)
 	file.write(t, data, 0)
 	readBytes := startMappedReader(t, file.path, 1)
@@ -75,14 +71,14 @@ func TestIsolatedMountWithBlockedPageReadInflatesItsSize(t *testing.T) {
 	defer file.cluster.Heal()
 	reader.Go(func() { assert.Equal(t, data[:1], readBytes()) })
 	file.write(t, []byte("new"), int64(len(data)))
-	waitUntil(t, "the size is inflated", func() bool { return getCachedSize(t, descriptor) > int64(len(data)) })
-	require.Zero(t, countResidentPages(t, tail))
+	waitUntil(t, "the pages are dropped", func() bool { return countResidentPages(t, tail) == 0 })
 }
 
 // Each call of the mount on itself takes a thread.
 func TestRefreshOfManyFilesMakesBoundedCalls(t *testing.T) {
 	requireFUSE(t)
-	const fileCount = mount.MaxCacheTaskCount + 20
+	const maxCallCount = 128
+	const fileCount = maxCallCount + 20
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
 	client := cluster.StartClient()
 	fileSystem, err := fs.Open(t.Context(), fs.Config{KV: client.KV, Logger: slog.New(slog.DiscardHandler)})
@@ -91,12 +87,18 @@ func TestRefreshOfManyFilesMakesBoundedCalls(t *testing.T) {
 	hooks, path := startOwnCallInterceptor(t, fileSystem)
 	descriptors := make([]int, fileCount)
 	for index := range descriptors {
-		descriptors[index] = openFile(t, fmt.Sprintf("%s%d", path, index), unix.O_RDONLY|unix.O_CREAT)
+		descriptors[index] = openFile(t, fmt.Sprintf("%s%d", path, index), unix.O_RDWR|unix.O_CREAT)
+		writeAt(t, descriptors[index], []byte{1}, 0)
+		require.NoError(t, getError(unix.Seek(descriptors[index], 0, unix.SEEK_END))) // This proves that the write has returned.
 	}
 	cluster.Network.Isolate(client.Name)
 	defer cluster.Heal()
-	waitUntil(t, "every size is inflated", func() bool {
-		return !slices.ContainsFunc(descriptors, func(descriptor int) bool { return getCachedSize(t, descriptor) == 0 })
+	remote := openFileSystem(t, cluster)
+	runConcurrently(fileCount, func(index int) {
+		_, attributes, err := remote.OpenPath(t.Context(), fs.Credentials{}, fmt.Sprint("/file", index), unix.O_WRONLY, 0)
+		assert.NoError(t, err)
+		truncateRemotely(t, remote, attributes.Inode, 2) // This returns once the subscription has expired.
+		truncateRemotely(t, remote, attributes.Inode, 0)
 	})
 
 	var callCount atomic.Int32
@@ -107,29 +109,29 @@ func TestRefreshOfManyFilesMakesBoundedCalls(t *testing.T) {
 		<-release.occurred
 	}))
 	cluster.Heal()
-	waitUntil(t, "the refreshes begin", func() bool { return callCount.Load() >= mount.MaxCacheTaskCount })
-	require.Never(t, func() bool { return callCount.Load() > mount.MaxCacheTaskCount }, time.Second, time.Millisecond)
+	waitUntil(t, "the refreshes begin", func() bool { return callCount.Load() >= maxCallCount })
+	require.Never(t, func() bool { return callCount.Load() > maxCallCount }, time.Second, time.Millisecond)
 }
 
-// The msync of a clean page holds back the writeback of the second dirty page until the held one is answered.
-func TestHeldWritebackDoesNotWaitForTheExpiry(t *testing.T) {
+// The msync of the first dirty page has the inode lock, and can hold back the writeback of the second.
+func TestExpiryDoesNotWaitForABlockedSync(t *testing.T) {
 	requireWritableMappings(t)
 	length := 4 * os.Getpagesize()
 	file := startRemoteFile(t)
 	file.write(t, make([]byte, length), 0)
-	descriptor, mapping := mapForWriting(t, file.path, length)
+	_, mapping := mapForWriting(t, file.path, length)
 	copyInKernel(t, mapping[:1], []byte("a"))
 	copyInKernel(t, mapping[length-1:], []byte("b"))
 
 	file.cluster.Network.Isolate(file.mountClient.Name)
 	defer file.cluster.Heal()
-	require.NoError(t, unix.SyncFileRange(descriptor, 0, 1, unix.SYNC_FILE_RANGE_WRITE))
 	syncReturn := newEvent()
 	go func() {
 		defer syncReturn.signal()
-		assert.NoError(t, unix.Msync(mapping[length/4:length/2], unix.MS_SYNC))
+		assert.NoError(t, unix.Msync(mapping[:length/2], unix.MS_SYNC))
 	}()
 	file.write(t, []byte("c"), 1) // This returns once the mount's subscription has expired.
+	waitUntil(t, "the pages are dropped", func() bool { return countResidentPages(t, mapping) == 0 })
 	file.cluster.Heal()
 	if syncReturn.wait(t, "return of msync"); t.Failed() {
 		require.NoError(t, file.mount.Unmount())
@@ -138,7 +140,6 @@ func TestHeldWritebackDoesNotWaitForTheExpiry(t *testing.T) {
 	requireContent(t, file.path, slices.Concat([]byte("ac"), make([]byte, length-3), []byte("b")))
 }
 
-// The kernel holds back the dirty pages until the truncation ends. A new mapping of one must wait too.
 func TestTruncationWithDirtyPagesOutlastsAnExpiry(t *testing.T) {
 	requireWritableMappings(t)
 	for name, length := range map[string]int{"whole last page": 5 * os.Getpagesize(), "partial last page": 5*os.Getpagesize() - 100} {
@@ -146,13 +147,14 @@ func TestTruncationWithDirtyPagesOutlastsAnExpiry(t *testing.T) {
 			file, changedOffset := startRemoteFile(t), 2*os.Getpagesize()+1
 			file.write(t, make([]byte, length), 0)
 			descriptor, mapping := mapForWriting(t, file.path, length)
-			expected := storeToAlternatePages(t, mapping)
+			var expected []byte
 
 			var calls sync.WaitGroup
 			defer calls.Wait()
 			defer file.cluster.Heal()
 			isolation := newEvent()
 			file.runAfterNextCommit(t, func() {
+				expected = storeToAlternatePages(t, mapping)
 				file.cluster.Network.Isolate(file.mountClient.Name)
 				isolation.signal()
 			})
@@ -160,8 +162,8 @@ func TestTruncationWithDirtyPagesOutlastsAnExpiry(t *testing.T) {
 			isolation.wait(t, "commit of the truncation")
 			expected[changedOffset]++
 			file.write(t, expected[changedOffset:][:1], int64(changedOffset))
-			waitUntil(t, "each page is dropped or locked", func() bool {
-				return t.Failed() || countResidentPages(t, mapping) <= file.mount.CountLockedPages()
+			waitUntil(t, "each page is dropped", func() bool {
+				return t.Failed() || countResidentPages(t, mapping) == 0
 			})
 			file.cluster.Heal()
 			calls.Wait()

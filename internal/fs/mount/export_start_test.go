@@ -48,13 +48,13 @@ var StartWithSmallRequests = NewAdaptedStart(LimitRequests, nil)
 // StartAsOnOldestKernel is Start with the adaptations to Linux 6.1 that work on every kernel.
 var StartAsOnOldestKernel = NewAdaptedStart(func(behavior *kernelprobe.Behavior, config *Config) {
 	LimitRequests(behavior, config)
-	behavior.MapsDirectFiles, behavior.DetachesOnLookupError = false, true
+	behavior.HasMappingInodes, behavior.DetachesOnLookupError = false, true
 }, nil)
 
-// NewInterceptedStart is NewAdaptedStart with LimitRequests and every size correction. intercept may hide the callers.
+// NewInterceptedStart is NewAdaptedStart with LimitRequests. intercept may hide the callers.
 func NewInterceptedStart(intercept func(fuse.RawFileSystem) fuse.RawFileSystem) func(context.Context, Config) (*Mount, error) {
 	return NewAdaptedStart(func(behavior *kernelprobe.Behavior, config *Config) {
 		LimitRequests(behavior, config)
-		behavior.ClampsSize, behavior.MapsDirectFiles, config.AllowSplitCalls = true, true, true
+		config.AllowSplitCalls = true
 	}, intercept)
 }

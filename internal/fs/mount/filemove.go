@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 // fileScanInterval separates the searches of other namespaces for renamed files, which are far more frequent than renamed directories.
@@ -93,7 +94,7 @@ func (s *server) startFileMove(file *node, newName nodeName) {
 
 // renameEntry must be called within runIsolated.
 func (s *server) renameEntry(move *fileMove) error {
-	root, err := s.connection.openRoot(unix.O_PATH)
+	root, err := s.connection.OpenRoot(unix.O_PATH)
 	if err != nil {
 		return err
 	}
@@ -109,12 +110,12 @@ func (s *server) renameEntry(move *fileMove) error {
 		if parent == nil {
 			return unix.ESTALE
 		}
-		descriptor, err := resolvePathAt(root, s.nodes.getPath(parent))
+		descriptor, err := fusedev.OpenPathAt(root, s.nodes.getPath(parent), unix.O_PATH)
 		if err != nil {
 			return err
 		}
 		defer unix.Close(descriptor)
-		if parents = append(parents, descriptor); !s.getCache(parent).isNodeDescriptor(descriptor) {
+		if parents = append(parents, descriptor); !s.connection.IsNodeDescriptor(descriptor, parent.id) {
 			return unix.EXDEV // In another filesystem, the rename would take effect.
 		}
 	}
@@ -164,7 +165,7 @@ func (s *server) answerMoveLookup(ctx context.Context, move *fileMove, parent *n
 
 // answerWithCachedFile reports false if the kernel has no inode for file, and so could not discard the attributes.
 func (s *server) answerWithCachedFile(file *node, out *fuse.EntryOut) bool {
-	if !s.connection.invalidateNode(file.id, -1, 0) {
+	if !s.connection.InvalidateAttributes(file.id) {
 		return false
 	}
 	s.nodes.addReference(file)

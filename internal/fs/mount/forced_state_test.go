@@ -1,8 +1,6 @@
 package mount_test
 
 import (
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,27 +8,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
-
-// A killed thread with both groups could wait in the end of one for a call that the other blocks.
-func TestThreadOfSpliceBarrierClosesTheGroupOfTheFilesystem(t *testing.T) {
-	requireSpliceBarriers(t)
-	file := startRemoteFile(t)
-	openFile(t, file.path, unix.O_RDONLY)
-	descriptions := file.mount.DescribeBarrierDescriptors(t, "file")
-	lacksFilesystemMark := func(description string) bool { return !strings.Contains(description, "fanotify sdev:") }
-	require.True(t, slices.ContainsFunc(descriptions, lacksFilesystemMark), descriptions)
-}
-
-func TestSpliceBarrierIsNotTrustedForAFileOpenedBeforeTheMark(t *testing.T) {
-	requireSpliceBarriers(t)
-	file := startRemoteFile(t)
-	openFile(t, file.path, unix.O_RDONLY)
-	require.True(t, file.mount.BlockSplices("file"))
-	wasEnabled := file.mount.SetSpliceBarriers(false)
-	openFile(t, file.path, unix.O_RDONLY)
-	file.mount.SetSpliceBarriers(wasEnabled)
-	require.False(t, file.mount.BlockSplices("file"))
-}
 
 func TestBindMountOnFileSurvivesRenameAfterMoveToItsCurrentName(t *testing.T) {
 	requireFUSE(t)

@@ -42,10 +42,10 @@ func (e event) wait(t *testing.T, description string) {
 // interceptor runs its hooks around requests, once isActive is set.
 type interceptor struct {
 	fuse.RawFileSystem
-	isActive                              atomic.Bool
-	beforeSetAttr, afterSetAttr           func(size uint64)
-	beforeOpen, beforeWrite, afterGetAttr func()
-	afterLookup, afterSeekGetAttr         func()
+	isActive                                             atomic.Bool
+	beforeSetAttr, afterSetAttr                          func(size uint64)
+	beforeOwnCall, beforeOpen, beforeWrite, afterGetAttr func()
+	afterLookup, afterSeekGetAttr                        func()
 }
 
 func startInterceptor(t *testing.T, fileSystem *fs.FileSystem, hooks *interceptor) (mountPoint string) {
@@ -78,6 +78,12 @@ func (i *interceptor) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, out
 func (i *interceptor) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	defer i.runHook(i.afterLookup)
 	return i.RawFileSystem.Lookup(cancel, header, name, out)
+}
+
+// OpenDir is the first request of each call of the mount on itself.
+func (i *interceptor) OpenDir(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	i.runHook(i.beforeOwnCall)
+	return i.RawFileSystem.OpenDir(cancel, input, out)
 }
 
 func (i *interceptor) Open(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -147,7 +153,7 @@ func TestStatWaitsForEarlierTruncate(t *testing.T) {
 				statProgress.wait(t, "reply to the stat, or call that waits for the inode lock")
 			}
 		},
-		beforeOpen: statProgress.signal,
+		beforeOwnCall: statProgress.signal,
 		afterGetAttr: func() {
 			statProgress.signal()
 			statReply.signal()

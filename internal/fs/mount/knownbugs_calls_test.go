@@ -113,23 +113,6 @@ func TestWriteIsWholeOrFailsIfItsMountEnds(t *testing.T) {
 	})
 }
 
-func TestUninspectableCopyOfChangingSourceSucceeds(t *testing.T) {
-	c, sourceContent := prepareLongUninspectableCopy(t)
-	c.beforeWrite.Store(new(func(*fuse.WriteIn) { c.overwriteSource(t, generateBytes(len(sourceContent))) }))
-	knownbug.ExpectFailure(t, "T85", func() error {
-		return getError(unix.CopyFileRange(c.source, new(int64), c.destination, new(int64(1)), len(sourceContent), 0))
-	})
-}
-
-func TestUninspectableAppendAtInflatedSizeSucceeds(t *testing.T) {
-	file := startOutcomeFile(t)
-	descriptor := openFile(t, file.path, unix.O_RDWR)
-	file.hidesCallers.Store(true)
-	defer mount.HoldRefreshOf(file.RawFileSystem)()
-	mount.ExpireCachesOf(file.RawFileSystem)
-	knownbug.ExpectFailure(t, "T83", func() error { return getError(unix.Pwritev2(descriptor, [][]byte{{1}}, 0, unix.RWF_APPEND)) })
-}
-
 func TestMovedMountPointResolvesWhileFormerParentStaysLocked(t *testing.T) {
 	err := callDuringLockOfFormerParent(t, accessMovedMarker, func() bool { return false })
 	knownbug.ExpectFailure(t, "T142", func() error { return err })

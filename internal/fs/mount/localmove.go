@@ -86,7 +86,7 @@ func (s *server) waitForMove(ctx context.Context, parent *node, move *localMove)
 	move.barrier.Do(func() {
 		s.cacheTasks.StartTask(func() {
 			defer close(move.applied)
-			s.getCache(parent).callOwnMount(&ownCall{}, unix.O_RDONLY|unix.O_DIRECTORY, waitForDirectoryLock)
+			s.callOwnMount(parent, &ownCall{}, unix.O_RDONLY|unix.O_DIRECTORY, waitForDirectoryLock)
 		})
 	})
 	ctx, cancel := context.WithTimeout(ctx, kernelTimeout)

@@ -24,7 +24,6 @@ type growingFile struct {
 	ownCallInterceptor
 	remoteFile
 	beforeRead, afterWrite, afterSetAttr atomic.Pointer[func()]
-	hasFailedRead                        atomic.Bool
 	fileSystem                           *fs.FileSystem
 	descriptor                           int
 	mapping                              []byte
@@ -69,9 +68,7 @@ func blockNextCall(t *testing.T, hook *atomic.Pointer[func()]) (arrival event, r
 
 func (f *growingFile) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
 	runHookOnce(&f.beforeRead)
-	result, status := f.RawFileSystem.Read(cancel, input, destination)
-	f.hasFailedRead.CompareAndSwap(false, !status.Ok())
-	return result, status
+	return f.RawFileSystem.Read(cancel, input, destination)
 }
 
 func (f *growingFile) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -84,10 +81,20 @@ func (f *growingFile) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out
 	return f.RawFileSystem.SetAttr(cancel, input, out)
 }
 
-func (f *growingFile) getCache() fs.Cache { return f.fileSystem.ListCaches(f.writer.GetInode())[0] }
+// expireCaches makes the mount act as if its subscription had ended.
+func (f *growingFile) expireCaches() {
+	for _, cache := range f.fileSystem.ListCaches(f.writer.GetInode()) {
+		cache.Expire()
+	}
+}
 
-func (f *growingFile) startStat(t *testing.T) {
+// startLowering starts a stat that finds the cached size above "old". The mount's first call on itself waits for release.
+func (f *growingFile) startLowering(t *testing.T) (ownCall event, release func()) {
+	f.write(t, []byte("."), 10000)
+	ownCall, release = blockNextCall(t, &f.hook)
+	truncateRemotely(t, f.fileSystem, f.writer.GetInode(), int64(len("old")))
 	f.calls.Go(func() { assert.NoError(t, unix.Fstat(f.descriptor, new(unix.Stat_t))) })
+	return ownCall, release
 }
 
 // commitAppend does not wait for the refresh of the mount.
@@ -102,10 +109,8 @@ func (f *growingFile) commitAppend(t *testing.T) {
 
 func TestRefreshToOlderVersionKeepsStoresToSplicedBytes(t *testing.T) {
 	file := startGrowingFile(t)
-	ownCall, release := blockNextCall(t, &file.hook)
-	file.getCache().Expire()
-	file.startStat(t)
-	ownCall.wait(t, "lowering of the inflated size")
+	ownCall, release := file.startLowering(t)
+	ownCall.wait(t, "lowering of the size")
 	file.commitAppend(t)
 	length, err := unix.Sendfile(openFile(t, os.DevNull, unix.O_WRONLY), file.descriptor, new(int64), len(file.mapping))
 	assert.NoError(t, err)
@@ -117,21 +122,14 @@ func TestRefreshToOlderVersionKeepsStoresToSplicedBytes(t *testing.T) {
 	requireContent(t, file.path, make([]byte, len(file.mapping)))
 }
 
-// blockLowering makes a stat that has lowered the inflated size wait for the page read of readPage.
+// blockLowering makes a stat that has lowered the cached size wait for the page read of readPage.
 func (f *growingFile) blockLowering(t *testing.T, readPage func()) (releaseRead func()) {
-	_, releaseLowering := blockNextCall(t, &f.hook)
+	_, releaseLowering := f.startLowering(t)
 	pageRead, releaseRead := blockNextCall(t, &f.beforeRead)
-	f.getCache().Expire()
 	f.calls.Go(readPage)
 	pageRead.wait(t, "page read")
 	releaseLowering()
-	f.startStat(t)
-	// An overloaded machine can let the subscription expire, which inflates the size before this sees it.
-	for range 1000 {
-		if time.Sleep(time.Millisecond); getCachedSize(t, f.descriptor) == int64(len("old")) {
-			break
-		}
-	}
+	waitUntil(t, "the size is lowered", func() bool { return getCachedSize(t, f.descriptor) == int64(len("old")) })
 	return releaseRead
 }
 
@@ -145,7 +143,7 @@ func TestLoweringThatOutlastsAnExpiryZeroesNoAppend(t *testing.T) {
 		defer pipeWriter.Close()
 		assert.NoError(t, getError(unix.Splice(file.descriptor, new(int64), int(pipeWriter.Fd()), nil, len(file.mapping), 0)))
 	})
-	file.getCache().Expire()
+	file.expireCaches()
 	file.commitAppend(t)
 	releaseRead()
 	file.calls.Wait()
@@ -176,90 +174,20 @@ func TestLateTruncationReplyDiscardsNoStore(t *testing.T) {
 	requireContent(t, file.path, []byte("stored"))
 }
 
-func TestExpiryDoesNotWaitForLateReadOfTheLastPage(t *testing.T) {
-	file := startGrowingFile(t)
-	sink := openFile(t, os.DevNull, unix.O_WRONLY)
-	readPage := func() { assert.NoError(t, getError(unix.Sendfile(sink, file.descriptor, new(int64), 1))) }
-	readPage()
-	mapFile(t, file.descriptor, 1, unix.PROT_READ, unix.MAP_SHARED) // This drops the page.
-	pageRead, release := blockNextCall(t, &file.beforeRead)
-	file.calls.Go(readPage)
-	pageRead.wait(t, "page read")
-	file.calls.Go(file.getCache().Expire)
-	waitUntil(t, "the expiry has locked the page", func() bool { return mount.HasLockedPage(file.getCache()) })
-	release()
-	file.calls.Wait()
-	require.False(t, file.hasFailedRead.Load())
-}
-
-// A refresh has confirmed its version before an outage, and gets its lock only after the renewal.
-func TestDelayedRefreshKeepsAppendsOfAnOutage(t *testing.T) {
-	file := startRemoteFile(t)
-	file.write(t, []byte("old"), 0)
-	descriptor := openFile(t, file.path, unix.O_RDONLY)
-	file.mount.DelayRefresh(t, file.writer.GetInode(), func() {
-		file.cluster.Network.Isolate(file.mountClient.Name)
-		defer file.cluster.Heal()
-		file.write(t, []byte("new"), int64(len("old")))
-		waitUntil(t, "the size is inflated", func() bool { return getCachedSize(t, descriptor) == fs.MaxFileSize })
-	}, func() { assert.GreaterOrEqual(t, getCachedSize(t, descriptor), int64(len("oldnew"))) })
-}
-
-// Writers do not wait for a mount that has yet to renew its subscription, so a lowered size could be outdated at once.
-func TestPageReadRenewsTheSubscriptionBeforeEachLowering(t *testing.T) {
-	file := startGrowingFile(t)
-	cache := file.getCache()
-	defer mount.BlockRefreshes(cache)()
-	firstLowering, releaseFirst := blockNextCall(t, &file.hook)
-	cache.Expire()
-	getResult := startSplice(t, file.descriptor)
-	firstLowering.wait(t, "first lowering")
-	set := mount.InterruptSubscription(cache, func() { file.write(t, []byte("new"), int64(len("old"))) })
-	cache.Expire()
-	waitUntil(t, "no earlier stat is running", func() bool { return !mount.IsLowering(cache) })
-	file.hook.Store(new(func() {
-		assert.False(t, mount.IsLowering(cache) && set.CountLapses() == 0, "a lowering precedes the first grant")
-	}))
-	releaseFirst()
-	require.Contains(t, []string{"old", "oldnew"}, string(getResult()))
-}
-
-// The lowered size would stay in use after the writer had returned.
-func TestNoChangeIsAcknowledgedByExpiryDuringALowering(t *testing.T) {
+// The stat zeroes the rest of the page after its read, which has the append (T82).
+func TestLoweringThatOutlastsAnOutageHidesNoAppend(t *testing.T) {
 	sink := openFile(t, os.DevNull, unix.O_WRONLY)
 	file := startGrowingFile(t)
-	cache := file.getCache().(fs.BlockableCache)
-	defer file.blockLowering(t, func() { assert.NoError(t, getError(unix.Sendfile(sink, file.descriptor, new(int64), 1))) })()
-	if getCachedSize(t, file.descriptor) == fs.MaxFileSize || !mount.IsLowering(cache) {
-		t.Skip("a stall of the machine has prevented the lowering")
-	}
-	defer mount.AddBlockedRead(cache)()
-	require.False(t, cache.IsBlocked() && mount.IsLowering(cache))
-	file.getCache().Expire()
-	require.True(t, cache.IsExpiryIncomplete() || !mount.IsLowering(cache))
-}
-
-// Without a subscription, the page read and its repetition would each block the stat until they timed out.
-func TestCanceledReadsEndAnOverdueLowering(t *testing.T) {
-	sink := openFile(t, os.DevNull, unix.O_WRONLY)
-	file := startGrowingFile(t)
-	cache := file.getCache().(fs.BlockableCache)
-	releaseRead := file.blockLowering(t, func() {
-		// The repetition succeeds if the stat gets the page before it.
-		assert.Contains(t, []error{nil, unix.EIO}, getError(unix.Sendfile(sink, file.descriptor, new(int64), 1)))
-	})
+	releaseRead := file.blockLowering(t, func() { assert.NoError(t, getError(unix.Sendfile(sink, file.descriptor, new(int64), 1))) })
 	file.cluster.Network.Isolate(file.mountClient.Name)
-	defer file.cluster.Heal()
 	file.write(t, []byte("new"), int64(len("old"))) // This returns once the mount's subscription has expired.
-	releaseRead()
-	waitUntil(t, "the expiry is complete", func() bool {
-		mount.ExpireLowerings(cache)
-		cache.CancelBlockingReads()
-		return !cache.IsExpiryIncomplete() && getCachedSize(t, file.descriptor) == fs.MaxFileSize
-	})
+	getResult := startSplice(t, file.descriptor)
+	time.Sleep(unblockedCallDelay)
 	file.cluster.Heal()
-	file.calls.Wait()
-	require.Equal(t, "oldnew", string(startSplice(t, file.descriptor)()))
+	time.Sleep(time.Second)
+	releaseRead()
+	requireMapped(t, []byte("oldnew"), file.mapping)
+	require.Equal(t, "oldnew", string(getResult()))
 }
 
 // No refresh lowers the size of a node without readers, so the reply to a stat must.

@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
+	"github.com/nereidfs/nereid/internal/fs/mount/readgate"
 )
 
 // Config describes a mount.
@@ -53,7 +54,7 @@ func CheckPrivileges() error {
 }
 
 // RunGuardIfRequested returns at once, unless this process is the guard that a mount has started. It then never returns.
-func RunGuardIfRequested() { fusedev.RunGuardIfRequested(nil) }
+func RunGuardIfRequested() { fusedev.RunGuardIfRequested(readgate.RunWatchdog) }
 
 // startMount passes the requests to the handler that wrapHandler returns.
 func startMount(
@@ -71,45 +72,52 @@ func startMount(
 		return nil, err
 	}
 	if !kernel.RaisesSize {
-		config.Logger.Warn("this kernel ignores corrections of its cached file sizes: a size can be stale while calls on one file race")
+		return nil, errors.New("this kernel does not raise a cached file size on FUSE_NOTIFY_STORE, so sendfile and asynchronous reads would end early")
 	}
 
 	config.Flags.IsReadOnly = config.Flags.IsReadOnly || config.FileSystem.IsReadOnly()
-	connection, err := openConnection(config.MountPoint, config.Flags, chooseRequestLimits(kernel.MaxPageCount), config.Logger)
+	gate, err := readgate.New(config.Logger)
 	if err != nil {
 		return nil, err
 	}
-	server := newServer(config, connection, kernel)
+	limits := chooseRequestLimits(kernel.MaxPageCount)
+	connection, err := fusedev.Mount(config.MountPoint, fusedev.Options{
+		Flags: config.Flags, MaxRequestLength: limits.MaxLength, MaxPageCount: limits.MaxPageCount, Logger: config.Logger,
+	})
+	if err != nil {
+		gate.Stop()
+		return nil, err
+	}
+	caller.RecordMount(connection.GetDevice())
+	server := newServer(config, connection, gate, kernel)
 	return startServing(server, wrapHandler(server))
 }
 
 // startServing passes the requests of the connection of server to handler.
 func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
-	connection := server.connection
-	if server.kernel.MapsDirectFiles {
-		// Each reply with a new modification time would drop the pages, and wait for their reads. Only buffered reads need its GETATTR.
-		connection.disabledCapabilities = fuse.CAP_AUTO_INVAL_DATA
+	connection, mount := server.connection, &Mount{server: server, done: make(chan struct{})}
+	err := server.startCaches()
+	connections := []*fusedev.Connection{connection}
+	if server.mappings != nil {
+		connections = append(connections, server.mappings.GetConnection())
 	}
-	mount := &Mount{server: server, done: make(chan struct{})}
-	stopGuard, guardError := fusedev.StartGuard([]*fusedev.Connection{connection.Connection}, nil)
+	stopGuard, guardError := fusedev.StartGuard(connections, server.gate.GetGuardFiles())
 	go func() {
 		defer close(mount.done)
-		connection.serve(handler, server.cancel, server.close)
+		connection.Serve(handler, server.getProtocolOptions(), server.cancel, server.close)
 		if guardError == nil {
 			stopGuard()
 		}
 	}()
-	if guardError != nil {
-		return nil, errors.Join(guardError, mount.Unmount())
+	if err = errors.Join(err, guardError); err == nil {
+		err = server.gate.Start(connection, server.sizeCaches)
+	}
+	if close(server.gateStarted); err != nil {
+		return nil, errors.Join(err, mount.Unmount())
 	}
 	connection.DisablePolling()
-	server.cacheAliasDirectory()
 	server.cacheTasks.StartTask(server.runPruning)
-	if server.kernel.MapsDirectFiles {
-		server.enableSpliceBarriers()
-	}
-	server.logger.Info("mounted", "mount_point", connection.GetMountPoint(), "kernel_clamps_size", server.kernel.ClampsSize, "buffered_reads", !server.kernel.MapsDirectFiles,
-		"max_request_bytes", connection.GetMaxRequestLength(), "splice_barriers", server.hasSpliceBarriers.Load())
+	server.logger.Info("mounted", "mount_point", connection.GetMountPoint(), "writable_mappings", server.mappings != nil, "max_request_bytes", connection.GetMaxRequestLength())
 	return mount, nil
 }
 

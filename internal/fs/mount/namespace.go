@@ -14,9 +14,6 @@ import (
 )
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if s.isResolvingAlias(header) {
-		return s.answerAliasLookup(header.NodeId, name, out)
-	}
 	if inserted := s.findPlaceholder(header); inserted != nil && inserted.answerLookup(s.nodes, header.NodeId, name, out) {
 		return fuse.OK
 	}
@@ -94,11 +91,10 @@ func (s *server) attemptLookup(ctx context.Context, header *fuse.InHeader, paren
 	}
 	s.retainFIFO(found, attributes)
 	s.pathWalks.recordLookup(header.Pid, parent, found, attributes)
-	if attributes, err = s.getCache(found).prepareLookupReply(ctx, attributes); err == nil {
-		fillEntry(out, found, attributes)
-		err = s.syncPermissions(ctx, header, found)
+	if err := s.prepareEntry(ctx, header.Pid, out, found, attributes); err != nil {
+		return err
 	}
-	if err != nil {
+	if err = s.syncPermissions(ctx, header, found); err != nil {
 		s.nodes.forget(found.id, 1)
 	}
 	return err
@@ -126,8 +122,7 @@ func (s *server) createEntry(header *fuse.InHeader, name string, out *fuse.Entry
 		}
 		created := s.nodes.create(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular())
 		s.retainFIFO(created, attributes)
-		fillEntry(out, created, attributes)
-		return nil
+		return s.prepareEntry(ctx, header.Pid, out, created, attributes)
 	})
 }
 
@@ -165,10 +160,10 @@ func (s *server) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *f
 			return syscall.ESTALE
 		}
 		attributes, err := s.fileSystem.Link(ctx, credentials, source.inode, parent.inode, name)
-		if err == nil {
-			fillEntry(out, s.nodes.link(nodeName{parent.id, name}, source), attributes)
+		if err != nil {
+			return err
 		}
-		return err
+		return s.prepareEntry(ctx, input.Pid, out, s.nodes.link(nodeName{parent.id, name}, source), attributes)
 	})
 }
 

@@ -45,8 +45,6 @@ type node struct {
 	isInPlaceholder atomic.Bool
 	// hasFailedMove is set by startFileMove.
 	hasFailedMove atomic.Bool
-	// hasAlias reports that the kernel may have an entry for the node in the aliasDirectory.
-	hasAlias atomic.Bool
 	// isUnchecked is set from the creation of the inode to its first GETATTR.
 	isUnchecked atomic.Bool
 	// lastAttributes holds the attributes of the last reply.
@@ -56,8 +54,7 @@ type node struct {
 	// directoryAttributes holds the attributes of the last reply. It is nil unless the node is a directory.
 	directoryAttributes atomic.Pointer[fs.Attributes]
 	permissions         permissionState
-	// cache is used only for a regular file.
-	cache kernelCache
+	regularFileState
 }
 
 // nodeTable assigns one node ID to each (parent node ID, name, inode), and
@@ -185,7 +182,6 @@ func (t *nodeTable) link(name nodeName, source *node) *node {
 func (t *nodeTable) addLocked(name nodeName, inode uint64, isRegular bool) *node {
 	t.lastID++
 	added := &node{id: t.lastID, inode: inode, isRegular: isRegular}
-	added.cache.initialize()
 	t.insertLocked(added)
 	t.bindLocked(name, added)
 	return added

@@ -300,7 +300,7 @@ func TestOverwriteOfOwnExtensionOfMappedFileSucceeds(t *testing.T) {
 	file.requireContent(t, expected)
 }
 
-// The kernel lowers its cached size after a short page read, and this mount can neither prevent nor observe that.
+// A short page read lowers the cached size.
 func TestAppendAfterShortPageReadOverwritesNothing(t *testing.T) {
 	for name, form := range map[string]appendForm{
 		"O_APPEND":   {run: runSynchronously, openFlags: unix.O_APPEND},
@@ -308,7 +308,6 @@ func TestAppendAfterShortPageReadOverwritesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := startOutcomeFile(t)
-			mount.DisableHandlesOf(file.RawFileSystem)
 			writer, reader := openFile(t, file.path, unix.O_WRONLY|form.openFlags), openDescriptor(t, file.path, unix.O_RDONLY)
 			file.hidesCallers.Store(true)
 			writeAt(t, writer, []byte("a record that is removed"), 0)

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -32,12 +33,12 @@ func isKernelAtLeast(version ...int) bool {
 	return slices.Compare([]int{major, minor}, version) >= 0
 }
 
-// hasWritableMappings reports whether the kernel maps a file with direct I/O for writing.
-var hasWritableMappings = sync.OnceValue(func() bool { return isKernelAtLeast(6, 6) })
+// hasWritableMappings reports whether the kernel supports mapping inodes.
+var hasWritableMappings = sync.OnceValue(func() bool { return isKernelAtLeast(6, 12) })
 
 func requireWritableMappings(t *testing.T) {
 	if !hasWritableMappings() {
-		t.Skip("needs Linux 6.6")
+		t.Skip("needs Linux 6.12")
 	}
 }
 
@@ -46,7 +47,7 @@ func mapForWriting(t *testing.T, path string, length int) (int, []byte) {
 	descriptor := openFile(t, path, unix.O_RDWR)
 	mapping := mapFile(t, descriptor, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	// munmap would wait for the writebacks with mmap_lock, which a mount in this process needs to allocate memory.
-	t.Cleanup(func() { _ = unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+	t.Cleanup(func() { _ = unix.Msync(mapping, unix.MS_SYNC) })
 	return descriptor, mapping
 }
 
@@ -187,6 +188,9 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 			destination := openFile(t, copyPath, unix.O_RDWR|unix.O_CREAT)
 			remainingAppendCount.Store(maxAppendsPerCopy)
 			length, err := unix.Sendfile(destination, reader, new(int64), mebibyte)
+			if errors.Is(err, unix.EINTR) { // N36
+				length, err = unix.Sendfile(destination, reader, new(int64), mebibyte)
+			}
 			require.NoError(t, err)
 			copied := string(readAt(t, destination, length, 0))
 			require.Contains(t, copied, "marker")
@@ -195,7 +199,7 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 	})
 }
 
-// Each refresh has to write back a dirty page, whose commit makes the other mount refresh.
+// Each commit makes the other mount update a dirty page.
 func TestMappingsOnTwoMountsMergeStoresToOnePage(t *testing.T) {
 	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {

@@ -86,7 +86,7 @@ func (s *server) isCheckingPermission(threadID uint32, position walkPosition) bo
 	if position.step != stepChecked {
 		return false
 	}
-	statPath := s.inspector.LocateStatPath(threadID, s.connection.device, position.statPath)
+	statPath := s.inspector.LocateStatPath(threadID, s.connection.GetDevice(), position.statPath)
 	s.pathWalks.recordStatPath(position, statPath)
 	return statPath.StartInode == position.startInode && position.depth < statPath.NameCount
 }

@@ -93,7 +93,7 @@ func (s *server) syncPermissions(ctx context.Context, header *fuse.InHeader, tar
 		return nil
 	}
 	var timeoutError error
-	isVerified := s.getCache(target).callOwnMount(&ownCall{readsAttributes: true}, unix.O_PATH, func(descriptor int) error {
+	isVerified := s.callOwnMount(target, &ownCall{readsAttributes: true}, unix.O_PATH, func(descriptor int) error {
 		for ; timeoutError == nil && !reported.isCached.Load(); timeoutError = ctx.Err() {
 			// Whether or not its reply is applied, the first call outdates every older reply.
 			current, currentError := getPermissions(descriptor, unix.AT_STATX_FORCE_SYNC)

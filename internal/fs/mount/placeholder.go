@@ -6,12 +6,15 @@ package mount
 // on it fails with ESTALE. A LOOKUP reply that names a cached directory moves it (d_splice_alias).
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
 // placeholder is the state of the mount's own call that inserts one above moved.
@@ -30,12 +33,13 @@ func (s *server) insertPlaceholder(formerParent, moved *node) error {
 	s.cacheTasks.StartTask(func() {
 		var err error
 		insertBelow := func(parent *node) bool {
-			return s.getCache(parent).callOwnMount(&ownCall{placeholder: inserted}, unix.O_PATH, func(descriptor int) error {
+			return s.callOwnMount(parent, &ownCall{placeholder: inserted}, unix.O_PATH, func(descriptor int) error {
 				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
-				pollKernel(s.ctx, func() bool {
+				ctx, cancel := context.WithTimeout(s.ctx, kernelTimeout)
+				defer cancel()
+				for isStale := true; isStale; isStale = errors.Is(err, unix.ESTALE) && clock.Sleep(ctx, kernelPollInterval) {
 					err = unix.Statx(descriptor, inserted.getName()+"/"+name, unix.AT_STATX_DONT_SYNC, 0, new(unix.Statx_t))
-					return !errors.Is(err, unix.ESTALE)
-				})
+				}
 				moved.isInPlaceholder.CompareAndSwap(false, err == nil)
 				return err
 			})
@@ -84,7 +88,7 @@ func (p *placeholder) answerLookup(nodes *nodeTable, parentID uint64, name strin
 	return true
 }
 
-// fillKernelOnlyDirectory fills the attributes of a placeholder or of the aliasDirectory.
+// fillKernelOnlyDirectory fills the attributes of a placeholder.
 func fillKernelOnlyDirectory(out *fuse.Attr) {
 	*out = fuse.Attr{Ino: fuse.FUSE_UNKNOWN_INO, Mode: unix.S_IFDIR | 0o111, Nlink: 3}
 }

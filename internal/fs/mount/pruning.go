@@ -29,7 +29,7 @@ func (s *server) runPruning() {
 // pruneOldNodes drops the unused nodes that are not among the newest retainedCount. It returns false if the kernel cannot.
 func (s *server) pruneOldNodes(retainedCount int) bool {
 	nodeIDs := s.nodes.listOldIDs(retainedCount)
-	return len(nodeIDs) == 0 || s.connection.pruneNodes(nodeIDs)
+	return len(nodeIDs) == 0 || s.connection.PruneNodes(nodeIDs)
 }
 
 // listOldIDs returns the IDs of all nodes but the newest retainedCount.

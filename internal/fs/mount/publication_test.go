@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime/pprof"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount"
-	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 // storeToAlternatePages sets the first byte of every second page of mapping, which has zeros, and returns its content.
@@ -26,38 +23,6 @@ func storeToAlternatePages(t *testing.T, mapping []byte) []byte {
 		copyInKernel(t, mapping[offset:][:1], expected[offset:][:1])
 	}
 	return expected
-}
-
-// The mount cannot open the file, so it finds each page dirty, as it does when a program keeps storing.
-func TestDropWritesDirtyPagesBackConcurrently(t *testing.T) {
-	requireFUSE(t)
-	requireWritableMappings(t)
-	const dirtyPageCount = 16
-	var writeCount atomic.Int32
-	var hasStored atomic.Bool
-	allWrites, length := newEvent(), 2*dirtyPageCount*os.Getpagesize()
-	hooks := &interceptor{beforeWrite: func() {
-		if writeCount.Add(1) == dirtyPageCount {
-			allWrites.signal()
-		}
-		// The kernel's flusher or an expiry can write a page back before the drop.
-		if hasStored.Load() {
-			allWrites.wait(t, "concurrent writeback of every page")
-		}
-	}}
-	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
-	path, remote := startInterceptor(t, openFileSystem(t, cluster), hooks)+"/file", openFileSystem(t, cluster)
-	mount.DisableHandlesOf(hooks.RawFileSystem)
-	writeFile(t, path, make([]byte, length))
-	descriptor, inode := openDescriptor(t, path, unix.O_RDWR), getStatus(t, path).Ino
-	mapping := mapFile(t, descriptor, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	require.NoError(t, unix.Close(descriptor))
-	defer func() { assert.NoError(t, unix.Msync(mapping, unix.MS_SYNC)) }() // See mapForWriting.
-	hooks.isActive.Store(true)
-	expected := storeToAlternatePages(t, mapping)
-	hasStored.Store(true)
-	truncateRemotely(t, remote, inode, int64(length+1))
-	requireContent(t, path, append(expected, 0))
 }
 
 // Another client's refresh outlasts the timeout of a request, while the file keeps changing.

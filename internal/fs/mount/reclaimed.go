@@ -16,11 +16,11 @@ func (s *server) readNodeAttributes(ctx context.Context, threadID uint32, target
 	switch last := target.lastAttributes.Load(); {
 	case !errors.Is(err, syscall.ESTALE) || last == nil || last.IsDirectory():
 		return attributes, err
-	case !target.cache.isOpen():
+	case !s.getCache(target).IsOpen():
 		// The kernel opens a file with O_PATH without a request, so nothing pins it.
 		removed := *last
 		if target.isRegular {
-			removed = *target.cache.getRepeatedAttributes()
+			removed = *s.getRepeatedAttributes(target)
 		}
 		removed.LinkCount = 0
 		return &removed, nil

@@ -19,6 +19,9 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
+	"github.com/nereidfs/nereid/internal/fs/mount/mapping"
+	"github.com/nereidfs/nereid/internal/fs/mount/readgate"
+	"github.com/nereidfs/nereid/internal/fs/mount/sizecache"
 	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
 )
 
@@ -29,8 +32,12 @@ const (
 	minBytesPerSecond = 4 << 20
 	// closeTimeout bounds closing the files that are open when the connection ends.
 	closeTimeout = 2 * time.Second
-	// maxCacheTaskCount bounds the refreshes in progress, and the expiries.
-	maxCacheTaskCount = 128
+	// kernelTimeout bounds a wait for the kernel to apply a reply, which takes
+	// microseconds. The wait would not end if the waiter held a lock that the kernel needs.
+	kernelTimeout      = time.Second
+	kernelPollInterval = 100 * time.Microsecond
+	// retryInterval separates the attempts of a request that a concurrent one has outdated.
+	retryInterval = time.Millisecond
 )
 
 // server implements fuse.RawFileSystem.
@@ -41,12 +48,18 @@ const (
 type server struct {
 	fuse.RawFileSystem
 	fileSystem *fs.FileSystem
-	connection *connection
+	connection *fusedev.Connection
 	inspector  *caller.Inspector
 	logger     *slog.Logger
 	slowLog    *slowlog.Log
 	kernel     kernelprobe.Behavior
 	transfers  *transfer.Service
+	// mappings is nil if the kernel lacks mapping inodes.
+	mappings   *mapping.Server
+	sizeCaches *sizecache.Table
+	gate       *readgate.Gate
+	// gateStarted is closed once gate has marked the filesystem, or has failed to.
+	gateStarted chan struct{}
 	// allowsSplitCalls is Config.AllowSplitCalls.
 	allowsSplitCalls bool
 
@@ -56,41 +69,34 @@ type server struct {
 	background sync.WaitGroup
 	// cacheTasks counts the corrections of the kernel's cache that are not part of a request.
 	cacheTasks *concurrent.Group
-	copyBudget *copyBudget
 	// stalledReadBudget has maxStalledReplyBytes.
 	stalledReadBudget *semaphore.Weighted
-	// These bound the threads that refreshes, expiries and suspended appends take, whatever the number of open files.
-	refreshSlots, expirySlots, suspensionSlots *semaphore.Weighted
 
 	nodes       *nodeTable
-	inodes      inodeTable
 	files       handleTable[fileHandle]
+	gateFiles   handleTable[gateFile]
 	directories handleTable[fs.Directory]
 	lastLookups lastLookups
 	pathWalks   pathWalks
 	queuedCalls *queuedCalls
 	submounts   *submountTable
-	aliases     aliasDirectory
 	// formerParents maps the ID of each thread whose last request was on a moved directory to the *node of its former parent.
 	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
 	ownThreads sync.Map
-	// lacksHandles reports that the mount may not open its nodes by handle.
-	lacksHandles atomic.Bool
-	// hasSpliceBarriers is set by enableSpliceBarriers, after filesystemGroup, the descriptor of its fanotify group.
-	hasSpliceBarriers atomic.Bool
-	filesystemGroup   int
 
 	refusedCallerCount atomic.Uint64
 	failedOwnCallCount atomic.Uint64
 }
 
-func newServer(config Config, connection *connection, kernel kernelprobe.Behavior) *server {
+func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gate, kernel kernelprobe.Behavior) *server {
 	fileSystem, logger, limits := config.FileSystem, config.Logger, chooseRequestLimits(kernel.MaxPageCount)
 	s := &server{
 		RawFileSystem:    fuse.NewDefaultRawFileSystem(),
 		fileSystem:       fileSystem,
 		connection:       connection,
+		gate:             gate,
+		gateStarted:      make(chan struct{}),
 		inspector:        caller.NewInspector(limits),
 		allowsSplitCalls: config.AllowSplitCalls,
 		logger:           logger,
@@ -108,15 +114,11 @@ func newServer(config Config, connection *connection, kernel kernelprobe.Behavio
 		ServesHiddenCallers: config.AllowSplitCalls,
 		Logger:              logger,
 	})
-	s.aliases = newAliasDirectory(s.nodes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ctx = fs.WithLifetime(s.ctx)
 	s.cacheTasks, _ = concurrent.NewGroup()
-	s.copyBudget = newCopyBudget()
 	s.stalledReadBudget = semaphore.NewWeighted(maxStalledReplyBytes)
-	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxSuspensionCount)
 	s.background.Go(func() { s.transfers.RunSweeps(s.ctx) })
-	s.background.Go(func() { runActiveClock(s.ctx) })
 	s.background.Go(func() { s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout()) })
 	return s
 }
@@ -124,14 +126,22 @@ func newServer(config Config, connection *connection, kernel kernelprobe.Behavio
 // close releases what the kernel did not. No request may be in progress.
 func (s *server) close() {
 	s.cancel()
-	s.cacheTasks.Cancel()
-	s.cacheTasks.Wait()
-	s.background.Wait()
-	s.transfers.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
+	if ctx = fs.WithLifetime(ctx); s.mappings != nil {
+		s.mappings.Close(ctx)
+	}
+	s.cacheTasks.Cancel()
+	s.cacheTasks.Wait()
+	<-s.gateStarted
+	s.gate.Stop()
+	s.background.Wait()
+	s.transfers.Close()
 	for _, handle := range s.files.list() {
-		_ = s.closeFile(fs.WithLifetime(ctx), handle) // The end of the session releases whatever remains.
+		s.releaseFile(ctx, handle)
+	}
+	for _, file := range s.gateFiles.list() {
+		file.releaseBackingID(ctx)
 	}
 	for _, directory := range s.directories.list() {
 		directory.Close()
@@ -165,7 +175,6 @@ func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(
 	if handle == nil {
 		return fuse.EBADF
 	}
-	handle.inode.waitForCommits()
 	ctx := s.beginRequest(smallRequestLength)
 	ctx.header = header
 	defer s.endRequest(ctx, header)

@@ -21,23 +21,24 @@ const capabilityName = "security.capability"
 // settleSizes follows a change of the cached size of target by the mount.
 func (s *server) settleSizes(target *node) {
 	// The holder of the inode lock may be waiting for that change. A request in service settles the sizes itself.
-	if !target.cache.sizes.NeedsSettling() || target.cache.lockedRequests.runDuringRequest(func() { s.settleLockedSizes(target) }) {
+	if !target.sizes.NeedsSettling() || target.lockedRequests.runDuringRequest(func() { s.settleLockedSizes(target) }) {
 		return
 	}
-	isLocked := s.getCache(target).startWithInodeLock(func() { s.settleLockedSizes(target) })
+	settled := make(chan struct{})
+	s.cacheTasks.StartTask(func() {
+		defer close(settled)
+		kernelInode{s, target}.RunWithLock(func() { s.settleLockedSizes(target) })
+	})
 	select {
-	case hasLock := <-isLocked:
-		if hasLock {
-			<-isLocked
-		}
+	case <-settled:
 	case <-time.After(inodeLockTimeout):
 	}
 }
 
 // settleLockedSizes is settleSizes while the inode lock is held.
 func (s *server) settleLockedSizes(target *node) {
-	if size, isExact := s.getCache(target).readCachedSize(0); isExact {
-		target.cache.sizes.Settle(size)
+	if size, isExact := (kernelInode{s, target}).ReadCachedSize(); isExact {
+		target.sizes.Settle(size)
 	}
 }
 
@@ -52,15 +53,15 @@ func (s *server) settleAfterRefusal(target *node, err error) error {
 // prepareTruncation serves the probe of capabilityName by threadID. If its truncation would be of unknown
 // origin, it makes the cached size current. No later rollback then names the former size.
 func (s *server) prepareTruncation(ctx context.Context, threadID uint32, target *node) {
-	if !target.isRegular || !target.cache.isOpen() {
+	if !target.isRegular || !s.getCache(target).IsOpen() {
 		return
 	}
-	sizes := &target.cache.sizes
+	sizes := &target.sizes
 	if sizes.RecordTruncationProbe(); !caller.MayHideTruncation(threadID) {
 		return
 	}
 	sizes.RecordUnknownWriter()
-	cachedSize, _ := s.getCache(target).readCachedSize(0)
+	cachedSize, _ := (kernelInode{s, target}).ReadCachedSize()
 	if attributes, err := s.fileSystem.GetAttributes(ctx, target.inode); err == nil && attributes.Size != cachedSize {
 		_ = fusedev.RunIsolated(func() error { // This is a stat like that of a program.
 			descriptor, err := s.connection.OpenNode(target.id, unix.O_PATH)

@@ -1,7 +1,7 @@
 package mount_test
 
 import (
-	"sync"
+	"os"
 	"sync/atomic"
 	"testing"
 	"unsafe"
@@ -40,18 +40,14 @@ func TestAppendThatExpiryOvertakesOverwritesNothing(t *testing.T) {
 	file.requireContent(t, []byte("oldremote"))
 }
 
-func TestUninspectableAppendAtInflatedSizeCanBeRetried(t *testing.T) {
+// T83
+func TestUninspectableAppendSucceedsAfterAnExpiry(t *testing.T) {
 	file := startOutcomeFile(t)
 	descriptor := openFile(t, file.path, unix.O_RDWR)
 	file.hidesCallers.Store(true)
-	appendRecord := func() error { return getError(unix.Pwritev2(descriptor, [][]byte{[]byte("new")}, 0, unix.RWF_APPEND)) }
 	writeAt(t, descriptor, []byte("old"), 0)
-	release := sync.OnceFunc(mount.HoldRefreshOf(file.RawFileSystem))
-	defer release()
 	mount.ExpireCachesOf(file.RawFileSystem)
-	require.ErrorIs(t, appendRecord(), unix.ESTALE)
-	release()
-	waitUntil(t, "the retry succeeds", func() bool { return unix.Fstat(descriptor, new(unix.Stat_t)) == nil && appendRecord() == nil })
+	require.NoError(t, getError(unix.Pwritev2(descriptor, [][]byte{[]byte("new")}, 0, unix.RWF_APPEND)))
 	file.requireContent(t, []byte("oldnew"))
 }
 
@@ -96,4 +92,30 @@ func TestRingOverwriteWithReusedEntrySucceedsAfterOwnExtension(t *testing.T) {
 	})
 	require.Equal(t, len(data), runIOURing(t, asyncRequest{descriptor: descriptor, data: data, offset: 3, isWrite: true}))
 	file.requireContent(t, []byte("oldnew"))
+}
+
+// createAsHiddenUser keeps the mount from finding the descriptor of its caller.
+func createAsHiddenUser(t *testing.T, path string, flags int) (descriptor int) {
+	runAsUser(t, hiddenUserID, nil, func() { descriptor = openFile(t, path, flags|unix.O_CREAT) })
+	return descriptor
+}
+
+// overwriteRemoteExtension overwrites the bytes that the second mount has added to a new file with a cached page.
+func overwriteRemoteExtension(t *testing.T, mounts mountPair) error {
+	localPath, remotePath := mounts.getPaths("file")
+	descriptor := createAsHiddenUser(t, localPath, unix.O_RDWR)
+	writeAt(t, descriptor, []byte("old"), 0)
+	require.NoError(t, getError(unix.Sendfile(openFile(t, os.DevNull, unix.O_WRONLY), descriptor, new(int64), 1)))
+	writeAt(t, openFile(t, remotePath, unix.O_WRONLY), []byte("remote"), 3)
+	runAsUser(t, hiddenUserID, nil, func() { assert.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t))) })
+	return getError(unix.Pwrite(descriptor, []byte("RE"), 3))
+}
+
+func TestUninspectableWriteAtFormerSizeSucceedsAfterFstat(t *testing.T) {
+	mounts, _ := startSidecarPair(t)
+	for range 5 {
+		_ = unix.Unlink(mounts[0] + "/file")
+		require.NoError(t, overwriteRemoteExtension(t, mounts))
+		requireContent(t, mounts[1]+"/file", []byte("oldREmote"))
+	}
 }

@@ -1,9 +1,9 @@
 package mount
 
-// A writable shared mapping is shared memory only within one kernel inode. A program
+// A writable shared mapping is shared memory only within one mount. A program
 // that guards such a mapping with file locks therefore needs two rules. An unlock first
 // writes the dirty pages back, so holders that take turns see each other's stores. And two
-// kernel inodes cannot hold record locks at the same time, as SQLite's WAL mode would.
+// mounts cannot hold record locks at the same time, as SQLite's WAL mode would.
 
 import (
 	"context"
@@ -13,48 +13,40 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/mapping"
 )
 
-// isUsedAsSharedMemory reports whether the node has had a writable shared mapping, such as one of threadID.
-func (c nodeCache) isUsedAsSharedMemory(threadID uint32) bool {
-	c.mutex.Lock()
-	isKnown, isPossible := c.isSharedMemory, c.mayBeDirty && c.hasPages
-	c.mutex.Unlock()
-	if isKnown || !isPossible {
-		return isKnown
-	}
-	// The mapping of a caller that is not inspectable counts from its first writeback.
-	if isMapped, _ := caller.HasWritableSharedMapping(threadID, c.server.connection.device, c.node.inode); !isMapped {
-		return false
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isSharedMemory = true
-	return true
+// isUsedAsSharedMemory reports whether the file of handle has had a writable shared mapping, such as one of threadID.
+func (s *server) isUsedAsSharedMemory(threadID uint32, handle *fileHandle) bool {
+	return handle.mapping != nil && handle.mapping.IsSharedMemory(func() bool {
+		// The mapping of a caller that is not inspectable counts from its first writeback.
+		isMapped, _ := caller.HasWritableSharedMapping(threadID, s.connection.GetDevice(), handle.node.inode)
+		return isMapped
+	})
 }
 
 // setLock applies those rules to a request of threadID to set lock.
 func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandle, lock fs.Lock, waits bool) error {
-	cache := s.getCache(handle.node)
 	var storeError error
 	// A read lock can replace a write lock.
 	if lock.Type != fs.LockWrite {
-		if cache.mayHaveDirtyPages() {
-			cache.lastCallerID.Store(threadID)
-			cache.flushPages()
-		}
-		if storeError = s.syncStores(handle, reportToUnlock); storeError != nil && lock.Type != fs.LockUnlock {
+		// A signal must not turn the flush into a failure.
+		flushContext, cancel := s.withRequestTimeout(s.ctx, smallRequestLength)
+		defer cancel()
+		if storeError = handle.mapping.SyncStores(flushContext, mapping.AtUnlock); storeError != nil && lock.Type != fs.LockUnlock {
 			return storeError
 		}
 	}
-	if cache.isUsedAsSharedMemory(threadID) {
-		lock.MappingID = handle.node.id
-	} else if handle.flags&unix.O_ACCMODE == unix.O_RDWR && s.kernel.MapsDirectFiles {
+	if s.isUsedAsSharedMemory(threadID, handle) {
+		lock.MappingID = handle.node.inode
+	} else if handle.flags&unix.O_ACCMODE == unix.O_RDWR && handle.mapping != nil {
 		// mmap sends no request, and a page fault can only fail with SIGBUS.
-		lock.MappingID, lock.IsMappingPending = handle.node.id, true
+		lock.MappingID, lock.IsMappingPending = handle.node.inode, true
 	}
 	err := handle.file.SetLock(ctx, lock, waits)
-	handle.attachment.recordLockCall(lock, err)
+	if handle.attachment.recordLockCall(lock, err) {
+		handle.mapping.DropPages()
+	}
 	// The stores are lost whether or not the lock stays, and most programs ignore the result of an unlock.
 	return errors.Join(storeError, err)
 }

@@ -75,13 +75,10 @@ func (f *sidecarFilter) SetLkw(cancel <-chan struct{}, input *fuse.LkIn) fuse.St
 }
 
 // startSidecarPair is startMountPair with a sidecarFilter and a threadIDFilter on the first mount.
-func startSidecarPair(t *testing.T, restrictions ...func(fuse.RawFileSystem)) (mountPair, *sidecarFilter) {
+func startSidecarPair(t *testing.T) (mountPair, *sidecarFilter) {
 	requireFUSE(t)
 	cluster, filter := testcluster.Start(t, testcluster.Config{NodeCount: 3}), &sidecarFilter{}
 	mounts := mountPair{mount.StartIntercepted(t, openFileSystem(t, cluster), func(handler fuse.RawFileSystem) fuse.RawFileSystem {
-		for _, restrict := range restrictions {
-			restrict(handler)
-		}
 		filter.RawFileSystem = handler
 		return threadIDFilter{filter}
 	}), createMountPoint(t)}
@@ -210,16 +207,6 @@ func TestUninspectableCallerTruncatesToEarlierSizeAfterFallocate(t *testing.T) {
 	require.NoError(t, unix.Ftruncate(descriptor, 0))
 }
 
-// A refresh can wait for the inode lock, which the caller of a probe can hold.
-func TestCapabilityProbeAtExactSizeNeedsNoRefresh(t *testing.T) {
-	mounts, filter := startSidecarPair(t)
-	descriptor, results := openFile(t, mounts[0]+"/file", unix.O_WRONLY|unix.O_CREAT), make(chan error, 1)
-	defer mount.HoldRefreshOf(filter.RawFileSystem)()
-	go func() { results <- getError(unix.Fgetxattr(descriptor, "security.capability", nil)) }()
-	waitUntil(t, "the probe has returned", func() bool { return len(results) > 0 })
-	require.ErrorIs(t, <-results, unix.ENODATA)
-}
-
 // The kernel reads the length of security.capability before ftruncate, and the mount has no other sign of that call.
 func TestRollbackAfterCapabilityProbeTruncatesNothing(t *testing.T) {
 	file := startOutcomeFile(t)
@@ -233,8 +220,8 @@ func TestRollbackAfterCapabilityProbeTruncatesNothing(t *testing.T) {
 }
 
 // runOvertakenRollback lets another thread's probe come between a rollback and its request.
-func runOvertakenRollback(t *testing.T, restrictions ...func(fuse.RawFileSystem)) error {
-	mounts, filter := startSidecarPair(t, restrictions...)
+func runOvertakenRollback(t *testing.T) error {
+	mounts, filter := startSidecarPair(t)
 	localPath, remotePath := mounts.getPaths("file")
 	descriptor := openFile(t, localPath, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_DIRECT)
 	writeFile(t, remotePath, []byte("remote"))

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/signal"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
@@ -96,4 +97,15 @@ func TestFirstAppendUnderNewFileSizeLimitFollowsRemoteTruncation(t *testing.T) {
 			knownbug.ExpectFailure(t, "T44", func() error { return getError(unix.Write(descriptor, []byte{0})) })
 		})
 	})
+}
+
+func TestWriteBeyondTheMaximumSizeKeepsThePosition(t *testing.T) {
+	const offset = 1<<62 + 5
+	descriptor := openFile(t, startRemoteFile(t).path, unix.O_RDWR)
+	require.NoError(t, getError(unix.Seek(descriptor, offset, unix.SEEK_SET)))
+	require.ErrorIs(t, getError(unix.Write(descriptor, []byte("x"))), unix.EFBIG)
+	require.Never(t, func() bool {
+		position, err := unix.Seek(descriptor, 0, unix.SEEK_CUR)
+		return err == nil && position != offset
+	}, 300*time.Millisecond, 10*time.Millisecond)
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,7 +37,7 @@ func TestWritebackKeepsRemoteAppends(t *testing.T) {
 	})
 }
 
-// Each mmap drops the pages that a read has pinned.
+// On one kernel inode, each mmap would drop the pages that a read has pinned.
 func TestReadIntoMappingSurvivesTheDropOfItsPages(t *testing.T) {
 	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {
@@ -225,23 +223,19 @@ func TestCopyRangeIntoMappedFileIsAtomic(t *testing.T) {
 		path, remotePath := mounts.getPaths("file")
 		writeFile(t, path, make([]byte, length+2))
 		descriptor, mapping := mapForWriting(t, path, length+2)
-		reader, pageLength := openFile(t, remotePath, unix.O_RDONLY), os.Getpagesize()
+		reader := openFile(t, remotePath, unix.O_RDONLY)
 		defer repeatInBackground(t, func() {
 			content := readAt(t, reader, length+1, 0)
-			isSplitAt := func(offset int) bool { return isUniform(content[1:offset]) && isUniform(content[offset:]) }
-			assert.True(t, isSplitAt(pageLength) || isSplitAt(2*mebibyte), "a read has seen a part of a call")
+			assert.True(t, isUniform(content[1:]), "a read has seen a part of a call")
 		})()
 		for value := range byte(4) {
 			writeFile(t, path+".source", bytes.Repeat([]byte{value}, length))
 			mapping[0]++
 			source, offset := openFile(t, path+".source", unix.O_RDONLY), int64(1)
-			// The partial pages take calls of their own. Each call changes exactly the bytes that it counts.
-			for _, endOffset := range []int{pageLength, 2 * mebibyte, length + 1} {
-				_, err := unix.CopyFileRange(source, nil, descriptor, &offset, length, 0)
-				require.NoError(t, err)
-				require.EqualValues(t, endOffset, offset)
-				require.True(t, value == 0 || bytes.Count(readAt(t, reader, length, 1), []byte{value}) == endOffset-1)
-			}
+			count, err := unix.CopyFileRange(source, nil, descriptor, &offset, length, 0)
+			require.NoError(t, err)
+			require.Equal(t, length, count)
+			require.Equal(t, length, bytes.Count(readAt(t, reader, length, 1), []byte{value}))
 			require.Equal(t, []byte{value + 1, value, value, 0}, []byte{mapping[0], mapping[1], mapping[length], mapping[length+1]})
 		}
 	})
@@ -342,27 +336,6 @@ func TestEarlierStoreUndoesNoLaterCall(t *testing.T) {
 	})
 }
 
-// A refresh to the older version would lower the size, and the kernel would discard stores to the bytes of the read.
-func TestReadAtInflatedSizeWaitsForTheRefresh(t *testing.T) {
-	file := startRemoteFile(t)
-	file.write(t, []byte("old"), 0)
-	descriptor := openFile(t, file.path, unix.O_RDWR)
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	defer file.mount.ExpireAndHoldRefresh(file.writer.GetInode())()
-	calls.Go(func() { file.write(t, []byte("new"), int64(len("old"))) })
-	var hasReadNewBytes atomic.Bool
-	calls.Go(func() {
-		for !hasReadNewBytes.Load() && !t.Failed() {
-			length, err := unix.Pread(descriptor, make([]byte, len("new")), int64(len("old")))
-			assert.NoError(t, err)
-			hasReadNewBytes.Store(length > 0)
-		}
-	})
-	assert.Never(t, hasReadNewBytes.Load, 300*time.Millisecond, 10*time.Millisecond)
-}
-
-// The kernel zeroes the bytes of the last page that its size does not include yet.
 func TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted(t *testing.T) {
 	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {

@@ -60,7 +60,7 @@ func (t *submountTable) close() { _ = unix.Close(t.descriptor) }
 // listSubmountEntries returns the kernel's entries of the directories and regular files that have a mount on them or below them.
 func (s *server) listSubmountEntries() map[nodeName]*node {
 	entries := map[nodeName]*node{}
-	for _, path := range caller.ListSubmountPaths(s.connection.device) {
+	for _, path := range caller.ListSubmountPaths(s.connection.GetDevice()) {
 		parentID := uint64(fuse.FUSE_ROOT_ID)
 		for component := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
 			name := nodeName{parentID, component}
@@ -120,7 +120,7 @@ func (s *server) updateSubmountsLocked(mayDetach bool) {
 	count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0)
 	isScanDue := mayDetach && !startTime.Before(t.nextScanTime)
 	// Most changes of this namespace concern other filesystems.
-	if !isScanDue && (count <= 0 || len(t.directories)+len(t.files) == 0 && !caller.HasOwnSubmount(s.connection.device)) {
+	if !isScanDue && (count <= 0 || len(t.directories)+len(t.files) == 0 && !caller.HasOwnSubmount(s.connection.GetDevice())) {
 		return
 	}
 	endedMoveCount := t.endedMoveCount.Load()
@@ -299,7 +299,7 @@ func (s *server) startMove(directory *node, path string) <-chan bool {
 func (s *server) attemptMove(directory *node, path string) error {
 	s.submounts.moveMutex.Lock()
 	defer s.submounts.moveMutex.Unlock()
-	descriptor, err := s.connection.resolvePath(path)
+	descriptor, err := s.connection.OpenPath(path, unix.O_PATH)
 	if err != nil {
 		return err
 	}

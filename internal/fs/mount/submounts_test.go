@@ -101,37 +101,35 @@ func bindMarker(t *testing.T, path, content string) {
 }
 
 func TestBindMountsSurviveSeveralRemoteChanges(t *testing.T) {
-	for _, lacksHandles := range []bool{false, true} {
-		mounts := startHiddenUserPair(t, lacksHandles)
-		for name, form := range map[string]struct {
-			// changes holds the old and the new path of each rename, or the path of an rmdir.
-			changes [][]string
-			// newPaths is keyed by the old path of each mount.
-			newPaths map[string]string
-		}{
-			"chain":           {[][]string{{"c", "d"}, {"b", "c"}, {"a", "b"}}, map[string]string{"a/m": "b/m", "b/m": "c/m", "c": "d"}},
-			"exchange":        {[][]string{{"a", "c"}, {"b", "a"}, {"c", "b"}}, map[string]string{"a/m": "b/m", "b": "a"}},
-			"removed parent":  {[][]string{{"p/q/a", "a"}, {"p/b", "b"}, {"p/q"}, {"p"}}, map[string]string{"p/q/a/m": "a/m", "p/b": "b"}},
-			"replaced parent": {[][]string{{"p/a", "a"}, {"p"}, {"a", "p"}}, map[string]string{"p/a/m": "p/m"}},
-			"inversion":       {[][]string{{"a/b", "b"}, {"a", "b/a"}}, map[string]string{"a/m": "b/a/m", "a/b/m": "b/m"}},
-		} {
-			for index, firstPath := range slices.AppendSeq(slices.Collect(maps.Keys(form.newPaths)), maps.Values(form.newPaths)) {
-				localPath, remotePath := mounts.getPaths(fmt.Sprint(name, index))
-				for oldPath := range form.newPaths {
-					bindMarker(t, localPath+"/"+oldPath, oldPath)
+	mounts := startHiddenUserPair(t)
+	for name, form := range map[string]struct {
+		// changes holds the old and the new path of each rename, or the path of an rmdir.
+		changes [][]string
+		// newPaths is keyed by the old path of each mount.
+		newPaths map[string]string
+	}{
+		"chain":           {[][]string{{"c", "d"}, {"b", "c"}, {"a", "b"}}, map[string]string{"a/m": "b/m", "b/m": "c/m", "c": "d"}},
+		"exchange":        {[][]string{{"a", "c"}, {"b", "a"}, {"c", "b"}}, map[string]string{"a/m": "b/m", "b": "a"}},
+		"removed parent":  {[][]string{{"p/q/a", "a"}, {"p/b", "b"}, {"p/q"}, {"p"}}, map[string]string{"p/q/a/m": "a/m", "p/b": "b"}},
+		"replaced parent": {[][]string{{"p/a", "a"}, {"p"}, {"a", "p"}}, map[string]string{"p/a/m": "p/m"}},
+		"inversion":       {[][]string{{"a/b", "b"}, {"a", "b/a"}}, map[string]string{"a/m": "b/a/m", "a/b/m": "b/m"}},
+	} {
+		for index, firstPath := range slices.AppendSeq(slices.Collect(maps.Keys(form.newPaths)), maps.Values(form.newPaths)) {
+			localPath, remotePath := mounts.getPaths(fmt.Sprint(name, index))
+			for oldPath := range form.newPaths {
+				bindMarker(t, localPath+"/"+oldPath, oldPath)
+			}
+			for _, paths := range form.changes {
+				if len(paths) == 1 {
+					require.NoError(t, unix.Rmdir(remotePath+"/"+paths[0]))
+				} else {
+					require.NoError(t, unix.Rename(remotePath+"/"+paths[0], remotePath+"/"+paths[1]))
 				}
-				for _, paths := range form.changes {
-					if len(paths) == 1 {
-						require.NoError(t, unix.Rmdir(remotePath+"/"+paths[0]))
-					} else {
-						require.NoError(t, unix.Rename(remotePath+"/"+paths[0], remotePath+"/"+paths[1]))
-					}
-				}
-				_ = repeatCall(t, func() error { return unix.Access(localPath+"/"+firstPath, unix.F_OK) })
-				for oldPath, newPath := range form.newPaths {
-					content, err := os.ReadFile(localPath + "/" + newPath + "/marker") // It repeats after EINTR.
-					assert.Equal(t, oldPath, string(content), "%s, after a lookup of %s: %v", name, firstPath, err)
-				}
+			}
+			_ = repeatCall(t, func() error { return unix.Access(localPath+"/"+firstPath, unix.F_OK) })
+			for oldPath, newPath := range form.newPaths {
+				content, err := os.ReadFile(localPath + "/" + newPath + "/marker") // It repeats after EINTR.
+				assert.Equal(t, oldPath, string(content), "%s, after a lookup of %s: %v", name, firstPath, err)
 			}
 		}
 	}

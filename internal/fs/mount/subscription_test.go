@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -81,45 +80,6 @@ func TestIsolatedMountStopsUsingItsKernelCache(t *testing.T) {
 	require.True(t, bytes.Equal(data[:mebibyte], readBytes()))
 }
 
-func TestIsolatedMountReportsNoOutdatedEndOfFile(t *testing.T) {
-	for name, scenario := range map[string]struct{ lacksHandles, holdsInodeLock bool }{
-		"unprivileged":  {lacksHandles: true},
-		"blocked write": {holdsInodeLock: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			file := startRemoteFile(t)
-			if scenario.lacksHandles {
-				file.mount.DisableHandles()
-			}
-			file.write(t, []byte("old"), 0)
-			descriptor := openFile(t, file.path, unix.O_RDWR|unix.O_DIRECT)
-			endOffset, err := unix.Seek(descriptor, 0, unix.SEEK_END)
-			require.NoError(t, err)
-
-			file.cluster.Network.Isolate(file.mountClient.Name)
-			var blockedCalls errgroup.Group
-			if scenario.holdsInodeLock {
-				blockedCalls.Go(func() error {
-					_, err := unix.Pwrite(descriptor, []byte("old"), 0)
-					return err
-				})
-			}
-			file.write(t, []byte("new"), endOffset)
-			var cached unix.Statx_t
-			require.NoError(t, unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
-			file.cluster.Heal()
-			require.NoError(t, blockedCalls.Wait())
-			require.GreaterOrEqual(t, cached.Size, uint64(len("oldnew")), "an asynchronous read ends at the cached size without a request")
-
-			data := make([]byte, 100)
-			require.Equal(t, "oldnew", string(data[:runAIO(t, asyncRequest{descriptor: descriptor, data: data})]))
-			endOffset, err = unix.Seek(descriptor, 0, unix.SEEK_END)
-			require.NoError(t, err)
-			require.EqualValues(t, len("oldnew"), endOffset)
-		})
-	}
-}
-
 // FIONREAD and AT_STATX_DONT_SYNC use the cached size.
 func TestTailingReaderKeepsTheExactSize(t *testing.T) {
 	file := startRemoteFile(t)
@@ -139,9 +99,8 @@ func TestTailingReaderKeepsTheExactSize(t *testing.T) {
 	require.Equal(t, size, endOffset)
 }
 
-func TestUnprivilegedMountLowersTheCachedSize(t *testing.T) {
+func TestSeekToEndFollowsRemoteTruncationsBesideStats(t *testing.T) {
 	file := startRemoteFile(t)
-	file.mount.DisableHandles()
 	descriptor, truncator := openFile(t, file.path, unix.O_RDONLY), openFileSystem(t, file.cluster)
 	defer repeatInBackground(t, func() { _ = unix.Fstat(descriptor, new(unix.Stat_t)) })()
 	for size := int64(300); size > 0; size-- {

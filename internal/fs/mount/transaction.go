@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
 // The ioctl commands of a transaction on a descriptor.
@@ -33,20 +34,23 @@ func (s *server) Ioctl(_ <-chan struct{}, input *fuse.IoctlIn, argument []byte, 
 		case IoctlBegin:
 			return handle.transfers.BeginTransaction(ctx, getCredentials(&input.InHeader))
 		case IoctlCommit:
-			return s.commitTransaction(ctx, input.Pid, handle, nil)
+			return s.commitTransaction(ctx, &input.InHeader, handle, nil)
 		case IoctlCommitBytes:
-			return s.commitTransaction(ctx, input.Pid, handle, new(binary.NativeEndian.Uint64(argument)))
+			return s.commitTransaction(ctx, &input.InHeader, handle, new(binary.NativeEndian.Uint64(argument)))
 		default:
 			return handle.transfers.AbortTransaction()
 		}
 	})
 }
 
-func (s *server) commitTransaction(ctx context.Context, threadID uint32, handle *fileHandle, expectedBytes *uint64) error {
+func (s *server) commitTransaction(ctx context.Context, header *fuse.InHeader, handle *fileHandle, expectedBytes *uint64) error {
 	if !handle.transfers.HasTransaction() {
 		return syscall.EINVAL
 	}
-	s.flushNodes(handle.inode, nil) // The commit must overwrite earlier stores.
+	// The commit must overwrite earlier stores.
+	if err := s.mappings.FlushStores(ctx, handle.node.inode); err != nil {
+		return err
+	}
 	var change fs.PendingChange
 	if err := handle.transfers.CommitTransaction(change.Defer(ctx), expectedBytes); err != nil {
 		return err
@@ -54,7 +58,7 @@ func (s *server) commitTransaction(ctx context.Context, threadID uint32, handle 
 	if err := s.fileSystem.WaitForCaches(ctx, &change); err != nil {
 		return err
 	}
-	return s.getCache(handle.node).completeChange(ctx, threadID, 0)
+	return s.completeChange(header, handle.node, pagereads.NewSuffix(0), 0)
 }
 
 func allocateSpace(ctx context.Context, input *fuse.FallocateIn, handle *fileHandle) error {

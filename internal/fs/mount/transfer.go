@@ -4,10 +4,10 @@ import (
 	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
 )
 
@@ -19,9 +19,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 			length, err = s.readDirectly(ctx, input, handle, destination)
 		} else {
 			caller.RecordPageRead()
-			if err = s.claimAttachedMapping(ctx, input.Pid, handle); err == nil {
-				length, err = s.readPages(ctx, input.Pid, handle, destination, int64(input.Offset))
-			}
+			length, err = s.getCache(handle.node).ReadPages(ctx, input.Pid, handle.file, destination, int64(input.Offset))
 		}
 		return err
 	})
@@ -32,6 +30,9 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 }
 
 func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (length int, _ error) {
+	if err := s.mappings.FlushStores(ctx, handle.node.inode); err != nil {
+		return 0, err
+	}
 	release, err := s.admitRead(ctx, input, handle.file, int64(len(destination)))
 	if err != nil {
 		return 0, err
@@ -49,74 +50,63 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 	}); err != nil {
 		return 0, err
 	}
-	return length, s.deliverRead(input, handle, destination[:length])
+	return length, s.deliverRead(ctx, handle, request, destination[:length])
+}
+
+// deliverRead precedes the reply data to the direct read request. A program may use those bytes through a mapping or a splice next.
+func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request caller.Request, data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	// A failure means an outage, in which the caches expire. It must not shorten a call that has begun to return.
+	if endOffset := request.Offset + int64(len(data)); s.getCache(handle.node).ShowBytes(ctx, endOffset) == nil {
+		_ = s.mappings.ShowSize(ctx, handle.node.inode, endOffset)
+	}
+	// The buffer can be a mapping, also of another mount, whose pinned pages an expiry drops.
+	// Where looking costs more than the read, only this mount's files count.
+	const minQueriedLength = 256
+	isCheap := caller.CanQueryMappings() && request.Length >= minQueriedLength
+	if !isCheap && !s.mappings.HasWritableFiles() {
+		return nil
+	}
+	return s.inspector.DeliverRead(request, data)
 }
 
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return uint32(len(data)), s.writePages(input, data)
-	}
-	var length int
-	status := s.serveFile(&input.InHeader, input.Fh, func(_ context.Context, handle *fileHandle) error {
-		w := &directWrite{server: s, input: input, handle: handle, cache: s.getCache(handle.node), request: s.newRequest(&input.InHeader, handle, input.Offset, len(data))}
-		w.request.IsWrite, w.request.Data, w.request.FileFlags = true, data, input.Flags
-		if input.Flags&unix.O_APPEND != 0 {
-			w.cache.recordExclusiveRequest()
-		}
-		defer w.cache.lockedRequests.beginRequest().endRequest()
+	return uint32(len(data)), s.serveFile(&input.InHeader, input.Fh, func(_ context.Context, handle *fileHandle) error {
+		cache, request := s.getCache(handle.node), s.newRequest(&input.InHeader, handle, input.Offset, len(data))
+		request.IsWrite, request.Data, request.FileFlags = true, data, input.Flags
+		cache.RecordWrite()
+		defer handle.node.lockedRequests.beginRequest().endRequest()
 		handle.file.InheritFence(input.LockOwner)
-		isCopy, err := w.serveDeferredCopy()
-		if !isCopy {
-			err = w.serve()
+		write, err := s.transfers.BeginWrite(handle.transfers, request, fusedev.DiscardPages)
+		if endOffset := request.Offset + int64(len(data)); err == nil && write.IsAcknowledgement() {
+			cache.AcknowledgeChange(input.Pid, endOffset)
+		} else if err == nil {
+			err = s.commitWrite(input, handle, write, endOffset)
 		}
-		if length = w.request.Length; err == nil {
-			w.recordCopyRemainder()
+		if write.End(err); err != nil {
+			cache.RecordFailedWrite()
 		}
-		return err
+		return s.settleAfterRefusal(handle.node, err)
 	})
-	return uint32(length), status
 }
 
-// directWrite is a WRITE request that is not the writeback of a page. Its caller holds the inode lock.
-type directWrite struct {
-	server  *server
-	input   *fuse.WriteIn
-	handle  *fileHandle
-	cache   nodeCache
-	request caller.Request
-	// copyRemainder is set by checkUninspectedCopy if the kernel can send another request of that copy.
-	copyRemainder *deferredCopy
-}
-
-func (w *directWrite) getEndOffset() int64 { return w.request.Offset + int64(w.request.Length) }
-
-func (w *directWrite) serve() error {
-	write, err := w.server.transfers.BeginWrite(w.handle.transfers, w.request, fusedev.DiscardPages)
-	if err == nil && write.IsAcknowledgement() {
-		w.cache.acknowledgeChange(w.request.ThreadID, w.getEndOffset())
-	} else if err == nil {
-		err = w.commit(write)
+// commitWrite commits the call of write, whose first request is input and ends at endOffset.
+func (s *server) commitWrite(input *fuse.WriteIn, handle *fileHandle, write *transfer.Write, endOffset int64) error {
+	if cache := s.getCache(handle.node); write.IsAppend() {
+		cache.RecordExclusiveRequest()
+		cache.WatchSizeLimit(input.Pid)
 	}
-	write.End(err)
-	return w.server.settleAfterRefusal(w.handle.node, err)
-}
-
-func (w *directWrite) commit(write *transfer.Write) error {
-	w.server.flushOtherNodes(w.handle)
-	w.prepareInflatedAppend()
-	if err := w.server.runCall(&w.input.InHeader, write.GetLength(), func(ctx context.Context) error {
-		return write.Commit(ctx, getWriteCredentials(w.input))
+	if err := s.runCall(&input.InHeader, write.GetLength(), func(ctx context.Context) error {
+		if err := s.mappings.FlushStores(ctx, handle.node.inode); err != nil {
+			return err
+		}
+		return write.Commit(ctx, getWriteCredentials(input))
 	}); err != nil {
 		return err
 	}
-	return w.completeChange()
-}
-
-// completeChange has its own timeout, because the commit of a long call can outlast that of the request.
-func (w *directWrite) completeChange() error {
-	ctx := w.server.beginRequest(0)
-	defer w.server.endRequest(ctx, &w.input.InHeader)
-	return w.cache.completeChange(ctx, w.request.ThreadID, w.getEndOffset())
+	return s.completeChange(&input.InHeader, handle.node, pagereads.Interval{Offset: write.GetOffset(), EndOffset: write.GetOffset() + write.GetLength()}, endOffset)
 }
 
 // runCall runs step, which serves the request with header, with the timeout of a call of byteCount bytes.
@@ -130,7 +120,7 @@ func (s *server) runCall(header *fuse.InHeader, byteCount int64, step func(conte
 func (s *server) newRequest(header *fuse.InHeader, handle *fileHandle, offset uint64, length int) caller.Request {
 	return caller.Request{
 		ThreadID: header.Pid,
-		Device:   s.connection.device,
+		Device:   s.connection.GetDevice(),
 		Inode:    handle.node.inode,
 		Offset:   int64(offset),
 		Length:   length,

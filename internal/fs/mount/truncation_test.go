@@ -45,8 +45,10 @@ func TestOutdatedLoweringDiscardsNoStore(t *testing.T) {
 	requireFUSE(t)
 	requireWritableMappings(t)
 	const length = 20000
-	hooks, path := startOwnCallInterceptor(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})))
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
+	hooks, path := startOwnCallInterceptor(t, fileSystem)
 	writeFile(t, path, make([]byte, length))
+	inode := getStatus(t, path).Ino
 	descriptor, mapping := mapForWriting(t, path, length)
 	requireMapped(t, make([]byte, length), mapping)
 
@@ -56,7 +58,7 @@ func TestOutdatedLoweringDiscardsNoStore(t *testing.T) {
 		ownCall.signal()
 		growth.wait(t, "second truncation")
 	}))
-	require.NoError(t, unix.Ftruncate(descriptor, 100))
+	truncateRemotely(t, fileSystem, inode, 100)
 	var stat sync.WaitGroup
 	stat.Go(func() { assert.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t))) })
 	ownCall.wait(t, "call of the mount on itself")

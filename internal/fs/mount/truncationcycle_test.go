@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -22,8 +21,8 @@ func watchLapses(set *fs.CacheSet) (hasLapsed func() bool) {
 	return func() bool { return set.HasExpired() || set.CountLapses() != lapseCount }
 }
 
-// checkSimultaneousTruncations makes each of two kernels hold back the writeback for which the other mount's truncation waits.
-func checkSimultaneousTruncations(t *testing.T, hasBarriers bool) error {
+// Each truncation waits for the dirty page of a mount that is truncating too (N31).
+func TestSimultaneousTruncationsWithDirtyPagesAreVisibleAtOnce(t *testing.T) {
 	requireFUSE(t)
 	requireWritableMappings(t)
 	var descriptors [2]int
@@ -39,14 +38,11 @@ func checkSimultaneousTruncations(t *testing.T, hasBarriers bool) error {
 		}, afterSetAttr: func(uint64) { time.Sleep(time.Duration(index) * unblockedCallDelay) }}
 		fileSystem := openFileSystem(t, cluster)
 		path := startInterceptor(t, fileSystem, hooks) + "/file"
-		if !hasBarriers {
-			mount.DisableSpliceBarriersOf(hooks.RawFileSystem)
-		}
 		if index == 0 {
 			writeFile(t, path, make([]byte, length))
 		}
 		descriptors[index], mappings[index] = mapForWriting(t, path, length)
-		hasLapsed[index] = watchLapses(mount.GetSubscription(fileSystem.ListCaches(getStatus(t, path).Ino)[0]))
+		hasLapsed[index] = watchLapses(fileSystem.AddCache(getStatus(t, path).Ino, &callbackCache{func(fs.ContentVersion) {}}))
 		hooks.isActive.Store(true)
 	}
 	for index, mapping := range mappings {
@@ -54,24 +50,19 @@ func checkSimultaneousTruncations(t *testing.T, hasBarriers bool) error {
 	}
 	runConcurrently(len(descriptors), func(index int) {
 		assert.NoError(t, unix.Ftruncate(descriptors[index], int64(length/2-index)))
-		if count, _ := unix.Sendfile(sink, descriptors[1-index], new(int64(length-1)), 1); count > 0 && !hasLapsed[1-index]() {
+		isMapped := loadInKernel(t, mappings[1-index][length-1:]) == nil
+		if count, _ := unix.Sendfile(sink, descriptors[1-index], new(int64(length-1)), 1); (isMapped || count > 0) && !hasLapsed[1-index]() {
 			results[index] = errors.New("the other mount has served a removed byte")
 		}
 	})
-	return errors.Join(results[:]...)
-}
-
-func TestSimultaneousTruncationsWithDirtyPagesAreVisibleAtOnce(t *testing.T) {
-	requireSpliceBarriers(t)
-	require.NoError(t, checkSimultaneousTruncations(t, true))
+	require.NoError(t, errors.Join(results[:]...))
 }
 
 // The kernel keeps the former size until the reply to the truncation, so a short page would end in zeros.
 func TestSpliceDuringSlowTruncationDoesNotEndInZeros(t *testing.T) {
-	requireSpliceBarriers(t)
 	const subscriberDelay = 2500 * time.Millisecond
 	file := startGrowingFile(t)
-	commit, hasStalled := newEvent(), watchLapses(mount.GetSubscription(file.getCache()))
+	commit := newEvent()
 	var isRefreshed atomic.Bool
 	hasLapsed := watchLapses(file.runAfterNextCommit(t, func() {
 		commit.signal()
@@ -83,21 +74,16 @@ func TestSpliceDuringSlowTruncationDoesNotEndInZeros(t *testing.T) {
 		assert.True(t, isRefreshed.Load() || hasLapsed(), "the truncation has not waited for the subscriber")
 	})
 	commit.wait(t, "commit of the truncation")
-	require.Equal(t, "o", string(startFallibleSplice(t, file.descriptor, hasStalled)()))
+	require.Equal(t, "o", string(startSplice(t, file.descriptor)()))
 }
 
-// The kernel waits for the page after the reply, and would refuse to lower an inflated size meanwhile.
-func TestPageReadEndsWhileAnExpiryWaitsForATruncation(t *testing.T) {
+func TestSpliceAfterAnExpiryDoesNotWaitForTheReplyToATruncation(t *testing.T) {
 	file := startGrowingFile(t)
-	cache := file.getCache()
 	reply, releaseReply := blockNextCall(t, &file.afterSetAttr)
 	defer releaseReply()
-	hasStalled := watchLapses(mount.GetSubscription(cache))
 	file.calls.Go(func() { assert.NoError(t, unix.Ftruncate(file.descriptor, int64(len("old")))) })
 	reply.wait(t, "reply to the truncation")
-	wasInflated := getCachedSize(t, file.descriptor) == fs.MaxFileSize
-	file.calls.Go(cache.Expire)
-	waitUntil(t, "the expiry has begun", func() bool { return mount.CountExpiries(cache) > 0 })
-	getResult := startFallibleSplice(t, file.descriptor, func() bool { return wasInflated || hasStalled() })
+	file.expireCaches()
+	getResult := startSplice(t, file.descriptor)
 	require.Equal(t, "old", string(getResult()))
 }

@@ -61,7 +61,7 @@ func TestCloseOfUnchangedFileNeedsNoMajority(t *testing.T) {
 
 	file.cluster.Network.Isolate(file.mountClient.Name)
 	defer file.cluster.Heal()
-	waitUntil(t, "the subscription expires", func() bool { return getCachedSize(t, descriptor) > 1 })
+	file.write(t, []byte("."), 0) // This returns once the mount's subscription has expired.
 	require.NoError(t, closeDuplicate(t, descriptor))
 }
 

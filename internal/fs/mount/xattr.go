@@ -68,6 +68,10 @@ func (s *server) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string
 }
 
 func (s *server) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	if call := s.findOwnCall(header.Pid); call != nil {
+		call.holdInodeLock()
+		return fuse.ENODATA
+	}
 	return s.serveNode(header, func(ctx context.Context, target *node) error {
 		return s.fileSystem.RemoveXattr(ctx, getXattrChangeCredentials(header, name, target), target.inode, name)
 	})

@@ -24,10 +24,6 @@ type Subscriber interface {
 	Expire()
 	// IsBlocked reports whether Refresh may be waiting for a read that the cluster does not answer.
 	IsBlocked() bool
-	// IsExpiryIncomplete reports whether the cache may still serve an old version, although Expire has returned.
-	IsExpiryIncomplete() bool
-	// CancelBlockingReads fails the reads that have kept expiries incomplete for too long, because a writer waits for them.
-	CancelBlockingReads()
 	// Register stores clientID and extension in a key under wire.SubscriberPrefix, in the group of the subscription.
 	Register(ctx context.Context, clientID uint64, extension time.Duration) error
 	// GetRegistrationKey returns that key, or nil. Only the leader can delete it before retentionEnd. It must not block.
@@ -212,17 +208,12 @@ func (s *Subscription) expire() {
 	}
 	s.mutex.Lock()
 	version := s.latest
-	blocksWriters := s.extension > 0 && version.IsAfter(s.acknowledged)
 	s.mutex.Unlock()
 	s.subscriber.Expire()
-	if blocksWriters && s.subscriber.IsExpiryIncomplete() {
-		s.subscriber.CancelBlockingReads()
-	}
-	isDisabled := !s.subscriber.IsExpiryIncomplete()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// Extended grants can all end before they arrive, and still keep the writers waiting.
-	if isDisabled && s.extension > 0 && version.IsAfter(s.acknowledged) {
+	if s.extension > 0 && version.IsAfter(s.acknowledged) {
 		s.acknowledged = version
 	}
 	s.startRefresh()

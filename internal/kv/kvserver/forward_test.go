@@ -18,8 +18,6 @@ type idleSubscriber struct{}
 func (idleSubscriber) Refresh(context.Context, wire.HeaderVersion) error     { return nil }
 func (idleSubscriber) Expire()                                               {}
 func (idleSubscriber) Register(context.Context, uint64, time.Duration) error { return nil }
-func (idleSubscriber) IsExpiryIncomplete() bool                              { return false }
-func (idleSubscriber) CancelBlockingReads()                                  {}
 func (idleSubscriber) IsBlocked() bool                                       { return false }
 func (idleSubscriber) GetRegistrationKey() ([]byte, clock.Instant)           { return nil, clock.Instant{} }
 func (idleSubscriber) ForgetRegistration()                                   {}

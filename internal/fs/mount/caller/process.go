@@ -17,12 +17,6 @@ func FindProcessID(threadID uint32) uint32 {
 	return uint32(processID)
 }
 
-// IsInPageFault reports whether a blocked thread is outside any system call.
-func (i *Inspector) IsInPageFault(threadID uint32) bool {
-	call, err := i.readSystemCall(threadID)
-	return err == nil && call.number == -1 && !call.isWorker
-}
-
 // ReadCommandName returns the name of the program of threadID, or "" if that is unknown.
 func ReadCommandName(threadID uint32) string {
 	name, _ := readFile(threadFile{FindProcessID(threadID), "comm"})

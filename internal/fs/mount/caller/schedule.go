@@ -1,11 +1,6 @@
 package caller
 
 import (
-	"bytes"
-	"cmp"
-	"os"
-	"time"
-
 	"github.com/prometheus/procfs"
 )
 
@@ -15,36 +10,6 @@ func WatchProgress(threadID uint32) (hasProgressed func() bool) {
 	return func() bool {
 		runTime, isRunnable := getRunTime(threadID)
 		return !isRunnable || runTime != startTime
-	}
-}
-
-// WatchWakeup returns a function that reports whether threadID, which is blocked, has run since this call or cannot be inspected.
-// That function is not safe for concurrent use.
-func WatchWakeup(threadID uint32) (hasRun func() bool) {
-	path := threadFile{threadID, "schedstat"}.getPath()
-	initial, err := os.ReadFile(path)
-	hasChanged := err != nil || bytes.HasPrefix(initial, []byte("0 ")) // The kernel can lack these statistics.
-	return func() bool {
-		if !hasChanged {
-			current, _ := os.ReadFile(path)
-			hasChanged = !bytes.Equal(current, initial)
-		}
-		return hasChanged
-	}
-}
-
-// WatchReply returns a function that reports whether threadID has had the time to apply the reply to its
-// request, or cannot be inspected. That function is not safe for concurrent use.
-func WatchReply(threadID uint32) (hasApplied func() bool) {
-	const minRunTime = uint64(time.Millisecond)
-	var startTime uint64
-	return func() bool {
-		if function, _ := readFile(threadFile{threadID, "wchan"}); bytes.Contains(function, []byte("request")) {
-			return false // This is request_wait_answer, or a caller in which it is inlined.
-		}
-		runTime, isRunnable := getRunTime(threadID)
-		startTime = cmp.Or(startTime, runTime)
-		return !isRunnable || runTime-startTime >= minRunTime
 	}
 }
 

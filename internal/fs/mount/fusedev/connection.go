@@ -56,12 +56,10 @@ type Connection struct {
 	// detachedRoot is an O_PATH descriptor of a detached mount, and otherwise -1, because it would prevent the unmount.
 	detachedRoot int
 	// abortFile is opened at once, because the kernel gives the device number of an ended connection to the next one.
-	abortFile *os.File
-	buffers   *requestBuffers
-	metrics   requestMetrics
-	// replyCallbacks maps the ID of a request to the func() of RunAfterReply.
-	replyCallbacks sync.Map
-	retrievals     retrievalTable
+	abortFile  *os.File
+	buffers    *requestBuffers
+	metrics    requestMetrics
+	retrievals retrievalTable
 	// ended is closed when Serve finds that the kernel has ended the connection.
 	ended chan struct{}
 
@@ -175,11 +173,6 @@ func (c *Connection) GetMountPoint() string { return c.mountPoint }
 
 // GetMaxRequestLength returns Options.MaxRequestLength.
 func (c *Connection) GetMaxRequestLength() int { return c.options.MaxRequestLength }
-
-// RunAfterReply makes callback follow the write of the reply to the SETATTR, READ or WRITE request with requestID. Its handler calls this.
-func (c *Connection) RunAfterReply(requestID uint64, callback func()) {
-	c.replyCallbacks.Store(requestID, callback)
-}
 
 // IsConnected reports whether the kernel has yet to end the connection.
 func (c *Connection) IsConnected() bool {

@@ -38,7 +38,6 @@ const (
 	allocationRetryInterval = 10 * time.Millisecond
 
 	opcodeForget      = 2
-	opcodeSetAttr     = 4
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeInit        = 26
@@ -235,11 +234,6 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 	if length > 0 {
 		// A write fails only if the request or the connection no longer exists.
 		_, _ = unix.Write(t.descriptor, reply[:length])
-	}
-	if header.Opcode == opcodeSetAttr || header.Opcode == opcodeRead || header.Opcode == opcodeWrite {
-		if callback, hasCallback := t.connection.replyCallbacks.LoadAndDelete(header.Unique); hasCallback {
-			callback.(func())()
-		}
 	}
 	buffer.release(requestLength + length)
 	t.readBudget.releaseBytes(admittedBytes)

@@ -17,11 +17,7 @@ const (
 	fileName    = "file"
 	fileNodeID  = 2
 	writtenData = "the buffer of a blocked caller"
-	// The kernel caches the length of writtenData as the size, and is then told
-	// reportedSize while a truncation to truncatedSize is outstanding.
-	reportedSize  = 2 << 20
-	truncatedSize = 3 << 20
-	raisedSize    = 4 << 20
+	raisedSize  = 4 << 20
 )
 
 // fileSystem has one file, and records what the kernel requests of it.
@@ -30,13 +26,10 @@ type fileSystem struct {
 	connection *fusedev.Connection
 	inspector  *caller.Inspector
 
-	// size is the size in replies.
-	size         atomic.Uint64
 	failsLookups atomic.Bool
 
-	inspectionError      atomic.Pointer[error]
-	lastReadLength       atomic.Uint32
-	sizeDuringTruncation atomic.Int64
+	inspectionError atomic.Pointer[error]
+	lastReadLength  atomic.Uint32
 }
 
 func newFileSystem(connection *fusedev.Connection, inspector *caller.Inspector) *fileSystem {
@@ -48,7 +41,7 @@ func (f *fileSystem) getAttributes(nodeID uint64) fuse.Attr {
 	if nodeID == fuse.FUSE_ROOT_ID {
 		return fuse.Attr{Ino: nodeID, Owner: owner, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
 	}
-	return fuse.Attr{Ino: nodeID, Owner: owner, Mode: unix.S_IFREG | 0o600, Nlink: 1, Size: f.size.Load()}
+	return fuse.Attr{Ino: nodeID, Owner: owner, Mode: unix.S_IFREG | 0o600, Nlink: 1}
 }
 
 func (f *fileSystem) Lookup(_ <-chan struct{}, _ *fuse.InHeader, _ string, out *fuse.EntryOut) fuse.Status {
@@ -97,26 +90,6 @@ func (f *fileSystem) recoverWrite(request caller.Request) error {
 		return errors.Join(errors.New("a blocked write is not shown as in progress"), err)
 	}
 	return nil
-}
-
-// SetAttr calls stat while the truncation is outstanding.
-func (f *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	f.size.Store(reportedSize)
-	var status unix.Stat_t
-	err := fusedev.RunIsolated(func() error {
-		descriptor, err := f.connection.OpenPath(fileName, unix.O_PATH)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(descriptor)
-		return unix.Fstat(descriptor, &status)
-	})
-	f.sizeDuringTruncation.Store(status.Size)
-	out.Attr = f.getAttributes(input.NodeId)
-	if err != nil {
-		return fuse.EIO
-	}
-	return fuse.OK
 }
 
 // Fsync raises the cached size, which the prober cannot do from its isolated thread.

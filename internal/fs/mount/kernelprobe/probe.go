@@ -14,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/mapping"
 )
 
 // Behavior describes the running kernel.
@@ -23,13 +24,10 @@ type Behavior struct {
 	// AdvancesRingOffset reports that an io_uring call advances its offset, and so the file position.
 	// AdvancesDirectRingOffset reports the same with O_DIRECT. Both are false if this process may not use io_uring.
 	AdvancesRingOffset, AdvancesDirectRingOffset bool
-	// ClampsSize reports that stat returns at most the cached size while a
-	// truncate or fallocate that grows the file is outstanding.
-	ClampsSize bool
 	// RaisesSize reports that Connection.RaiseSize works.
 	RaisesSize bool
-	// MapsDirectFiles reports that a file with direct I/O can have a shared mapping.
-	MapsDirectFiles bool
+	// HasMappingInodes reports that package mapping works.
+	HasMappingInodes bool
 	// DetachesOnLookupError reports that a failed lookup detaches a cached name.
 	DetachesOnLookupError bool
 }
@@ -47,10 +45,13 @@ func Run(maxPageCount int, logger *slog.Logger) (behavior Behavior, _ error) {
 	served := newFileSystem(connection, caller.NewInspector(limits))
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		protocol := fuse.MountOptions{ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP, DisabledCapabilities: fuse.CAP_PASSTHROUGH}
+		protocol := fuse.MountOptions{ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV_V2, MaxStackDepth: 1}
 		connection.Serve(served, protocol, func() {}, served.inspector.Close)
 	})
 	probeError := fusedev.RunIsolated(func() error { return runProbes(served, &behavior) })
+	if probeError == nil {
+		behavior.HasMappingInodes, probeError = mapping.ProbeSupport(connection)
+	}
 	if err := connection.Unmount(); err != nil {
 		return behavior, errors.Join(probeError, err)
 	}
@@ -76,7 +77,7 @@ func runProbes(served *fileSystem, behavior *Behavior) error {
 	defer unix.Close(descriptor)
 	p := prober{served, descriptor, behavior}
 	// probeRingOffsets needs the cached size that probeSizes leaves, and probeLookupError can remove the name.
-	for _, probe := range []func() error{p.probeInspection, p.probePageCount, p.probeSizes, p.probeRingOffsets, p.probeMapping, p.probeLookupError} {
+	for _, probe := range []func() error{p.probeInspection, p.probePageCount, p.probeSizes, p.probeRingOffsets, p.probeLookupError} {
 		if err := probe(); err != nil {
 			return err
 		}
@@ -109,9 +110,8 @@ func (p prober) probePageCount() error {
 
 func (p prober) probeSizes() error {
 	var status unix.Statx_t
-	err := errors.Join(unix.Ftruncate(p.descriptor, truncatedSize), unix.Fsync(p.descriptor),
-		unix.Statx(p.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status))
-	p.behavior.ClampsSize, p.behavior.RaisesSize = p.served.sizeDuringTruncation.Load() != reportedSize, status.Size == raisedSize
+	err := errors.Join(unix.Fsync(p.descriptor), unix.Statx(p.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status))
+	p.behavior.RaisesSize = status.Size == raisedSize
 	return err
 }
 
@@ -130,12 +130,6 @@ func (p prober) advancesPosition() bool {
 	}
 	position, _ := unix.Seek(p.descriptor, 0, unix.SEEK_CUR)
 	return position == 1
-}
-
-func (p prober) probeMapping() error {
-	mapping, err := unix.Mmap(p.descriptor, 0, 1, unix.PROT_READ, unix.MAP_SHARED)
-	p.behavior.MapsDirectFiles = err == nil && unix.Munmap(mapping) == nil
-	return nil
 }
 
 func (p prober) probeLookupError() error {

@@ -107,16 +107,6 @@ func (h *SizeHistory) getMinSize() int64 {
 	return slices.MinFunc(h.intervals, func(a, b sizeInterval) int { return cmp.Compare(a.minSize, b.minSize) }).minSize
 }
 
-// GetLastSize returns the size that was recorded last, or 0.
-func (h *SizeHistory) GetLastSize() int64 {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if len(h.intervals) == 0 {
-		return 0
-	}
-	return h.intervals[len(h.intervals)-1].maxSize
-}
-
 // RecordUnknownWriter records that the inode can get writes whose flags are unreadable.
 func (h *SizeHistory) RecordUnknownWriter() {
 	h.mutex.Lock()

@@ -97,12 +97,6 @@ func (s *Service) suspendSplitCall(split *splitCall, request caller.Request, tra
 	s.splitCalls.put(request.ThreadID, split)
 }
 
-// AcknowledgeCopy makes acknowledgements of the WRITE requests with which call repeats a committed copy of length bytes to offset.
-func (s *Service) AcknowledgeCopy(file *File, threadID uint32, call caller.Call, offset, length int64) {
-	call.Length = length
-	s.splitCalls.put(threadID, &splitCall{call: call, file: file, offset: offset, nextOffset: offset})
-}
-
 // CountSplitCalls returns the number of calls that are between two requests.
 func (s *Service) CountSplitCalls() int { return len(s.splitCalls.list()) }
 

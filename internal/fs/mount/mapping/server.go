@@ -1,0 +1,187 @@
+package mapping
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
+)
+
+const (
+	maxRequestLength = 1 << 20
+	// maxWritebackCount bounds the writebacks in service.
+	maxWritebackCount = 128
+	// maxThreadCount bounds the drops, and the flushes in the background, whatever the number of files.
+	maxThreadCount = 128
+)
+
+// Config connects a Server to its mount.
+type Config struct {
+	FileSystem *fs.FileSystem
+	// MainConnection gets the backing files.
+	MainConnection *fusedev.Connection
+	// NewContext returns the context of a step that moves byteCount bytes. It must end before Close.
+	NewContext func(byteCount int64) (context.Context, context.CancelFunc)
+	// NewReadContext is NewContext for a page read of threadID, which a fatal signal may end.
+	NewReadContext func(threadID uint32) (context.Context, context.CancelFunc)
+	// GetCredentials returns those with which a writeback commits.
+	GetCredentials func(*fuse.WriteIn) fs.Credentials
+	// OnWritable is called once MayHaveStores has become true for inode, before a store is possible. It must not wait for the cluster.
+	OnWritable func(inode uint64)
+	Logger     *slog.Logger
+}
+
+// Server serves the mapping inodes of one mount. Its methods that take an inode
+// are cheap if that is not mapped, and do nothing on a nil Server.
+type Server struct {
+	config     Config
+	connection *fusedev.Connection
+	// served is closed when the connection and all tasks have ended.
+	served                chan struct{}
+	tasks                 *concurrent.Group
+	budget                copyBudget
+	dropSlots, flushSlots *semaphore.Weighted
+	// dropCount counts the running calls of dropAllPages. All files share the kernel's slots for
+	// writebacks, so no writeback of any file waits for its commit meanwhile.
+	dropCount atomic.Int32
+	// writableFileCount counts the files with mayHaveStores.
+	writableFileCount atomic.Int32
+	// readCount counts the page reads.
+	readCount atomic.Uint64
+
+	mutex sync.RWMutex
+	// These hold the same files: the open ones, and the closed ones that the kernel may still cache.
+	filesByInode, filesByNodeID map[uint64]*mappedFile
+	// watchedFiles holds the open files that have pages, and closedFiles those that sweepClosedFiles has yet to examine.
+	watchedFiles, closedFiles map[*mappedFile]struct{}
+	backingFiles              map[uint64]backingFile
+	lastID                    uint64
+}
+
+// Start mounts and serves the private connection.
+func Start(config Config) (*Server, error) {
+	connection, err := fusedev.MountDetached(fusedev.Options{
+		Subtype: fusedev.FilesystemSubtype + "-mappings", MaxRequestLength: maxRequestLength, SkipsPermissionChecks: true, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	tasks, lifetime := concurrent.NewGroup()
+	s := &Server{
+		config: config, connection: connection, served: make(chan struct{}), tasks: tasks,
+		dropSlots: semaphore.NewWeighted(maxThreadCount), flushSlots: semaphore.NewWeighted(maxThreadCount),
+		filesByInode: map[uint64]*mappedFile{}, filesByNodeID: map[uint64]*mappedFile{},
+		watchedFiles: map[*mappedFile]struct{}{}, closedFiles: map[*mappedFile]struct{}{},
+		backingFiles: map[uint64]backingFile{}, lastID: fuse.FUSE_ROOT_ID,
+	}
+	s.budget.maxPageCount.Store(computeMaxCopyCount())
+	tasks.StartTask(func() { s.watchFiles(lifetime) })
+	tasks.StartTask(func() { s.sweepClosedFiles(lifetime) })
+	go func() {
+		defer close(s.served)
+		connection.Serve(&handler{fuse.NewDefaultRawFileSystem(), s}, fuse.MountOptions{
+			MaxBackground: maxWritebackCount,
+			// Readahead would need a background slot, for which it waits unseen with its pages locked.
+			SyncRead:                 true,
+			ExplicitDataCacheControl: true,
+			// A backing file must be on a filesystem that cannot have backing files itself.
+			DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		}, tasks.Cancel, tasks.Wait)
+	}()
+	return s, nil
+}
+
+// Close ends the connection, and releases the backing files that the kernel has not.
+func (s *Server) Close(ctx context.Context) {
+	_ = s.connection.Unmount() // It fails only if the connection has ended.
+	<-s.served
+	for id, backing := range s.backingFiles {
+		delete(s.backingFiles, id)
+		backing.close(ctx)
+	}
+}
+
+// GetConnection returns the private connection, which the guard must abort too.
+func (s *Server) GetConnection() *fusedev.Connection { return s.connection }
+
+// CountPageReads returns the number of READ requests so far.
+func (s *Server) CountPageReads() uint64 { return s.readCount.Load() }
+
+// HasWritableFiles reports whether MayHaveStores is true for any inode.
+func (s *Server) HasWritableFiles() bool { return s != nil && s.writableFileCount.Load() > 0 }
+
+// MayHaveStores reports whether inode may have a dirty page.
+func (s *Server) MayHaveStores(inode uint64) bool {
+	file := s.findFile(inode)
+	return file != nil && file.mayHaveStores.Load()
+}
+
+// FlushStores returns once the earlier stores to inode have been committed, or recorded as lost.
+func (s *Server) FlushStores(ctx context.Context, inode uint64) error {
+	if file := s.findFile(inode); file != nil {
+		return file.flushStores(ctx)
+	}
+	return nil
+}
+
+// UpdatePages must follow each change of inode by this mount. changed holds the bytes that it may have replaced, apart from a change of the size.
+func (s *Server) UpdatePages(ctx context.Context, inode uint64, changed pagereads.Interval) error {
+	if file := s.findFile(inode); file != nil {
+		return file.updatePages(ctx, changed)
+	}
+	return nil
+}
+
+// ShowSize must precede each reply that tells a program that inode has size bytes or more. It returns once a mapping can use those.
+func (s *Server) ShowSize(ctx context.Context, inode uint64, size int64) error {
+	if file := s.findFile(inode); file != nil && !file.recordShownSize(size) {
+		return file.updatePages(ctx, pagereads.Interval{})
+	}
+	return nil
+}
+
+func (s *Server) findFile(inode uint64) *mappedFile {
+	if s == nil {
+		return nil
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.filesByInode[inode]
+}
+
+func (s *Server) findNode(nodeID uint64) *mappedFile {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.filesByNodeID[nodeID]
+}
+
+func (s *Server) listWatchedFiles() []*mappedFile {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Keys(s.watchedFiles))
+}
+
+// startStep runs step in the background, with the timeout of a request.
+func (s *Server) startStep(step func(context.Context)) bool {
+	return s.tasks.StartTask(func() {
+		ctx, cancel := s.config.NewContext(maxRequestLength)
+		defer cancel()
+		step(ctx)
+	})
+}
+
+// HasCache reports whether cache is a mapping inode, for which UpdatePages replaces the refresh after a change by this mount.
+func (*Server) HasCache(cache fs.Cache) bool {
+	_, isMappedFile := cache.(*mappedFile)
+	return isMappedFile
+}

@@ -1,0 +1,217 @@
+package mapping
+
+// No notification says which bytes a change has replaced. So an update compares the fingerprint of each cached page
+// with that of the file, which needs only the extents. A change of the attributes alone therefore touches no page.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
+)
+
+const (
+	// maxSpanLength bounds the bytes whose extents one read returns, and maxScanCount the concurrent reads of an update.
+	maxSpanLength = 64 << 20
+	maxScanCount  = 8
+	// An update counts as blocked after maxStepDuration without progress, or after maxUpdateDuration.
+	maxStepDuration   = time.Second
+	maxUpdateDuration = 8 * time.Second
+)
+
+// errOutdatedSnapshot restarts an update.
+var errOutdatedSnapshot = errors.New("the file may have grown since the snapshot")
+
+// updateState is the part of mappedFile that describes the updates.
+type updateState struct {
+	// No cached page is older than refreshedVersion.
+	refreshedVersion fs.ContentVersion
+	// refreshedPeriod is that of the last refresh.
+	refreshedPeriod fs.CachePeriod
+	// These are zero unless an update is running.
+	updateStartTime, updateProgressTime time.Time
+}
+
+// Refresh implements fs.Cache.
+func (f *mappedFile) Refresh(ctx context.Context, version fs.ContentVersion) error {
+	f.mutex.Lock()
+	set, hasPages, expiryCount := f.set, f.hasPages, f.expiryCount
+	f.mutex.Unlock()
+	if set == nil || !f.server.tasks.BeginTask() {
+		return nil
+	}
+	defer f.server.tasks.EndTask()
+	version, period, err := set.ConfirmPeriod(ctx, version, hasPages)
+	if err != nil {
+		return err
+	}
+	f.followSize(version.Length)
+	f.mutex.Lock()
+	isOutdated := f.hasPages && version.IsAfter(f.refreshedVersion)
+	f.mutex.Unlock()
+	if isOutdated {
+		// The end of the mount does not end the context of a subscription.
+		ctx, cancel := f.server.config.NewContext(maxRequestLength)
+		defer cancel()
+		if err := f.updatePages(ctx, pagereads.NewSuffix(0)); err != nil {
+			return err
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.expiryCount == expiryCount && !f.refreshedVersion.IsAfter(version) {
+		f.refreshedVersion, f.refreshedPeriod = version, period
+	}
+	return nil
+}
+
+// IsBlocked implements fs.Cache.
+func (f *mappedFile) IsBlocked() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.updateStartTime.IsZero() && (time.Since(f.updateProgressTime) > maxStepDuration || time.Since(f.updateStartTime) > maxUpdateDuration)
+}
+
+func (f *mappedFile) isUpdating() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.updateStartTime.IsZero()
+}
+
+func (f *mappedFile) setUpdateStartTime(startTime time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.updateStartTime, f.updateProgressTime = startTime, startTime
+}
+
+// updatePages returns once the size, the end of the file and the pages of changed are no older than the call.
+func (f *mappedFile) updatePages(ctx context.Context, changed pagereads.Interval) error {
+	f.mutex.Lock()
+	set, hasPages := f.set, f.hasPages
+	f.mutex.Unlock()
+	switch {
+	case set == nil:
+		return nil // The next readable handle refreshes the file.
+	case !hasPages:
+		version, err := set.Confirm(ctx, fs.ContentVersion{}, false)
+		f.followSize(version.Length)
+		return err
+	case !f.retainIfOpen():
+		return nil
+	}
+	defer f.release(ctx)
+	if err := f.updateSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.updateSlot.Release(1)
+	f.setUpdateStartTime(time.Now())
+	defer f.setUpdateStartTime(time.Time{})
+	for {
+		if err := f.attemptUpdate(ctx, changed); !errors.Is(err, errOutdatedSnapshot) {
+			return err
+		}
+	}
+}
+
+func (f *mappedFile) attemptUpdate(ctx context.Context, changed pagereads.Interval) error {
+	f.mutex.Lock()
+	f.shownSize, f.minSuppliedSize = 0, pagereads.NoLimit
+	expiryCount := f.expiryCount
+	f.mutex.Unlock()
+	attributes, err := f.server.config.FileSystem.GetAttributes(ctx, f.inode)
+	if err != nil {
+		return err
+	}
+	size := attributes.Size
+	f.coverSize(size)
+	// Later reads get at least the version of attributes.
+	if err := f.reads.WaitForReads(ctx, pagereads.NewSuffix(0)); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	f.completeSize = min(f.completeSize, size)
+	tail := pagereads.NewSuffix(f.completeSize)
+	changed.EndOffset = min(changed.EndOffset, tail.Offset)
+	spans := append(f.pages.listSpans(changed, maxSpanLength), f.pages.listSpans(tail, maxSpanLength)...)
+	f.mutex.Unlock()
+
+	var scans errgroup.Group
+	scans.SetLimit(maxScanCount)
+	for _, span := range spans {
+		scans.Go(func() error { return f.updateSpan(ctx, span) })
+	}
+	if err := scans.Wait(); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	f.completeSize = min(size, f.minSuppliedSize)
+	f.mutex.Unlock()
+	return f.lowerSize(size, expiryCount)
+}
+
+// updateSpan updates or drops the changed pages of span.
+func (f *mappedFile) updateSpan(ctx context.Context, span pagereads.Interval) error {
+	view, err := f.content.OpenViewWithoutReadahead(ctx, span.Offset, span.EndOffset-span.Offset)
+	if err != nil {
+		return err
+	}
+	dropped, copied, err := f.findChangedPages(view, span)
+	view.Close()
+	for _, interval := range dropped {
+		f.dropPages(interval)
+	}
+	for ; err == nil && len(copied) > 0; copied = copied[1:] {
+		err = f.updateInPlace(ctx, copied[0])
+	}
+	return err
+}
+
+// findChangedPages returns the pages of span that differ from view. The caller must drop the first ones, and update the others in place.
+func (f *mappedFile) findChangedPages(view *fs.View, span pagereads.Interval) (dropped, copied []pagereads.Interval, _ error) {
+	size := view.GetSize()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err := f.admitSnapshotLocked(size, span); err != nil {
+		return nil, nil, err
+	}
+	for offset := span.Offset; offset < span.EndOffset; offset += pageLength {
+		fingerprint, page := f.pages.getFingerprint(offset), f.pages.copies[offset]
+		if fingerprint == 0 || fingerprint == view.GetFingerprint(offset, offset+pageLength) {
+			continue
+		}
+		if page != nil && offset < size {
+			copied = appendPage(copied, offset, maxRequestLength)
+			continue
+		}
+		if page != nil {
+			page.length = 0
+		}
+		f.needsLowering = f.needsLowering || offset >= size
+		f.pages.setFingerprint(offset, 0)
+		dropped = appendPage(dropped, offset, maxSpanLength)
+	}
+	return dropped, copied, nil
+}
+
+// admitSnapshotLocked precedes the use of a snapshot of span, in which the file has size bytes.
+func (f *mappedFile) admitSnapshotLocked(size int64, span pagereads.Interval) error {
+	f.updateProgressTime = time.Now()
+	if size < min(span.EndOffset, f.shownSize) {
+		return errOutdatedSnapshot
+	}
+	f.recordSupplyLocked(min(size, span.EndOffset), size)
+	return nil
+}
+
+// appendPage adds the page at offset to sorted intervals of at most maxLength bytes.
+func appendPage(intervals []pagereads.Interval, offset, maxLength int64) []pagereads.Interval {
+	if last := len(intervals) - 1; last >= 0 && intervals[last].EndOffset == offset && offset-intervals[last].Offset < maxLength {
+		intervals[last].EndOffset += pageLength
+		return intervals
+	}
+	return append(intervals, pagereads.Interval{Offset: offset, EndOffset: offset + pageLength})
+}

@@ -1,0 +1,212 @@
+package mapping
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
+)
+
+// blockingPollInterval is how soon a writeback is answered once something may be waiting for its pages.
+const blockingPollInterval = 2 * time.Millisecond
+
+// writebackState is the part of mappedFile that holds the stores between their writeback and their commit.
+type writebackState struct {
+	// commits holds the queued and running commits, in the order of their writebacks.
+	commits []*commit
+	// writebacks has a channel for each writeback, which is closed when all its commits have ended.
+	writebacks []chan struct{}
+}
+
+// commit writes the bytes in which data differs from base. It is immutable.
+type commit struct {
+	interval   pagereads.Interval
+	data, base []byte
+	done       chan struct{}
+}
+
+// overlayStores applies the stores of c to content, the start of the page at offset, and reports whether c has that page.
+func (c *commit) overlayStores(content []byte, offset int64) bool {
+	if offset < c.interval.Offset || offset >= c.interval.EndOffset {
+		return false
+	}
+	data, base := c.data[offset-c.interval.Offset:], c.base[offset-c.interval.Offset:]
+	for index := range content {
+		if data[index] != base[index] {
+			content[index] = data[index]
+		}
+	}
+	return true
+}
+
+// writePages serves the writeback of data, whole pages at offset. munmap waits only for this reply,
+// so that follows the commit and its publication unless something may be waiting for the pages.
+func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset int64) {
+	retrieved, committed := make(chan struct{}), make(chan struct{})
+	f.mutex.Lock()
+	queued, ambiguousPages := f.queueStoresLocked(credentials, bytes.Clone(data), offset, fromWriteback)
+	f.writebacks, f.isSharedMemory = append(f.writebacks, committed), true
+	f.mutex.Unlock()
+	finish := func() {
+		for pageOffset, page := range ambiguousPages {
+			queued = append(queued, f.retrieveStores(credentials, page, pageOffset)...)
+		}
+		close(retrieved)
+		_ = waitForAll(context.Background(), queued) // Each commit has a timeout.
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.writebacks = slices.DeleteFunc(f.writebacks, func(other chan struct{}) bool { return other == committed })
+		close(committed)
+	}
+	if !f.server.tasks.StartTask(finish) {
+		finish()
+	}
+	isDropping := func() bool { return f.server.dropCount.Load() > 0 }
+	if waitUnless(retrieved, func() bool { return f.isStoringAny(ambiguousPages) }) && waitUnless(committed, isDropping) {
+		waitUnless(f.getLastPublication(), func() bool { return isDropping() || f.isUpdating() })
+	}
+}
+
+func (f *mappedFile) isStoringAny(pages map[int64]*pageCopy) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, page := range pages {
+		if page.isStoring {
+			return true
+		}
+	}
+	return false
+}
+
+// waitUnless reports whether done was closed before isBlocking returned true.
+func waitUnless(done <-chan struct{}, isBlocking func() bool) bool {
+	for !isBlocking() {
+		select {
+		case <-done:
+			return true
+		case <-time.After(blockingPollInterval):
+		}
+	}
+	return false
+}
+
+func waitForAll(ctx context.Context, channels []chan struct{}) error {
+	for _, done := range channels {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the writeback of mapped pages: %w", ctx.Err())
+		}
+	}
+	return nil
+}
+
+// queueStoresLocked starts the commit of the stores in data, which it keeps, and returns its channel if there is one.
+// retrieveStores must follow for each of ambiguousPages, which is keyed by offset.
+func (f *mappedFile) queueStoresLocked(credentials fs.Credentials, data []byte, offset int64, source pageSource) (queued []chan struct{}, ambiguousPages map[int64]*pageCopy) {
+	added := &commit{interval: pagereads.Interval{Offset: offset, EndOffset: offset + int64(len(data))}, data: data, base: bytes.Clone(data), done: make(chan struct{})}
+	ambiguousPages = map[int64]*pageCopy{}
+	for pageOffset, content := range splitPages(data, offset) {
+		page := f.pages.copies[pageOffset]
+		if page == nil {
+			f.recordFailureLocked(fmt.Errorf("the dirty page at offset %d has no copy", pageOffset))
+			continue
+		}
+		hasStores, needsRetrieval := page.takeStores(content, added.base[pageOffset-offset:], source)
+		if hasStores {
+			f.pages.setFingerprint(pageOffset, unknownFingerprint)
+			queued = []chan struct{}{added.done}
+		}
+		if needsRetrieval {
+			page.retrievalCount++
+			ambiguousPages[pageOffset] = page
+		}
+	}
+	if queued != nil {
+		earlier := f.listCommitsLocked(added.interval)
+		if !f.server.tasks.StartTask(func() { f.runCommit(credentials, added, earlier) }) {
+			return nil, ambiguousPages
+		}
+		f.commits = append(f.commits, added)
+	}
+	return queued, ambiguousPages
+}
+
+// retrieveStores queues the stores to the updated bytes of page, which is at offset. If the kernel has dropped the page, the update wins.
+func (f *mappedFile) retrieveStores(credentials fs.Credentials, page *pageCopy, offset int64) (queued []chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for isDecided := false; !isDecided; {
+		for page.isStoring {
+			_ = f.changed.Wait(context.Background(), &f.mutex) // The end of the connection ends the notification.
+		}
+		supplySequence, updateSequence := page.supplySequence, page.updateSequence
+		f.mutex.Unlock()
+		f.retrievalMutex.Lock()
+		content := f.server.connection.RetrievePages(f.nodeID, offset, pageLength)
+		f.mutex.Lock()
+		f.retrievalMutex.Unlock()
+		isDecided = page.supplySequence == supplySequence && page.updateSequence == updateSequence
+		if isDecided && len(content) > 0 && f.pages.copies[offset] == page {
+			queued, _ = f.queueStoresLocked(credentials, content, offset, fromRetrieval)
+		}
+	}
+	page.retrievalCount--
+	return queued
+}
+
+// runCommit commits c after the earlier commits of its pages.
+func (f *mappedFile) runCommit(credentials fs.Credentials, c *commit, earlier []chan struct{}) {
+	ctx, cancel := f.server.config.NewContext(int64(len(c.data)))
+	defer cancel()
+	_ = waitForAll(context.Background(), earlier) // Their timeouts are earlier.
+	f.commitLock.RLock()
+	defer f.commitLock.RUnlock()
+	err := f.content.WriteChanges(f.unpublishedChange.Defer(ctx), credentials, c.data, c.base, c.interval.Offset)
+
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	defer close(c.done)
+	f.commits = slices.DeleteFunc(f.commits, func(other *commit) bool { return other == c })
+	f.queuePublicationLocked()
+	if err == nil {
+		return
+	}
+	f.recordFailureLocked(err)
+	for offset, content := range splitPages(c.data, c.interval.Offset) {
+		if page := f.pages.copies[offset]; page != nil {
+			page.markUncommitted(content, c.base[offset-c.interval.Offset:])
+		}
+	}
+	// The kernel keeps the lost stores in clean pages.
+	f.server.tasks.StartTask(func() { f.dropPages(c.interval) })
+}
+
+func (f *mappedFile) listCommitsLocked(interval pagereads.Interval) (channels []chan struct{}) {
+	for _, c := range f.commits {
+		if c.interval.Overlaps(interval) {
+			channels = append(channels, c.done)
+		}
+	}
+	return channels
+}
+
+// waitForCommits precedes a read of interval, because the kernel takes an answered writeback as committed.
+func (f *mappedFile) waitForCommits(ctx context.Context, interval pagereads.Interval) error {
+	f.mutex.Lock()
+	channels := f.listCommitsLocked(interval)
+	f.mutex.Unlock()
+	return waitForAll(ctx, channels)
+}
+
+// waitForWritebacks returns once the writebacks that have arrived are committed, or recorded as lost.
+func (f *mappedFile) waitForWritebacks(ctx context.Context) error {
+	f.mutex.Lock()
+	channels := slices.Clone(f.writebacks)
+	f.mutex.Unlock()
+	return waitForAll(ctx, channels)
+}
