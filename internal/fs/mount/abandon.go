@@ -34,8 +34,8 @@ func (s *server) abandonOnKill(parent context.Context, header *fuse.InHeader) (_
 		if stopChecks(); !errors.Is(context.Cause(ctx), errChangeAbandoned) {
 			return
 		}
-		if target := s.nodes.findNode(nodeID); target != nil {
-			s.cacheTasks.StartTask(func() { s.refreshAfterOutcome(target.inode) })
+		if target := s.findNode(nodeID); target != nil {
+			s.cacheTasks.StartTask(func() { s.refreshAfterOutcome(target.Inode) })
 		}
 	}
 }

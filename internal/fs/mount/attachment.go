@@ -47,7 +47,7 @@ func (s *server) claimAttachedMapping(ctx context.Context, threadID uint32, hand
 	}
 	mayBeMapped := make(chan bool, 1)
 	go func() {
-		isMapped, err := caller.HasWritableSharedMapping(threadID, s.connection.GetDevice(), handle.node.inode)
+		isMapped, err := caller.HasWritableSharedMapping(threadID, s.connection.GetDevice(), handle.node.Inode)
 		mayBeMapped <- isMapped || err != nil
 	}()
 	select {

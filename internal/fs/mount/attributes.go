@@ -28,12 +28,12 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 	if s.answerGateStat(&input.InHeader, &out.Attr) {
 		return fuse.OK
 	}
-	if inserted := s.findPlaceholder(&input.InHeader); inserted != nil && inserted.id == input.NodeId {
-		fillKernelOnlyDirectory(&out.Attr)
+	if placeholder := s.resolver.FindPlaceholder(input.Pid, input.NodeId); placeholder != nil {
+		encodeAttributes(&out.Attr, getNode(placeholder), placeholder.LastAttributes.Load())
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		s.waitBeforeRetry(ctx, input.Pid)
+		s.resolver.WaitBeforeRetry(ctx, input.Pid)
 		attributes, err := s.readNodeAttributes(ctx, input.Pid, target, input.Flags(), input.Fh())
 		if err != nil {
 			return err
@@ -75,7 +75,7 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
 		update := s.changeAttributes
-		if target.isRegular {
+		if target.IsRegular {
 			update = s.updateFile
 		}
 		attributes, err := update(ctx, input, target)
@@ -99,13 +99,13 @@ func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, ta
 			changes.File = handle.file
 		}
 	}
-	attributes, err := s.fileSystem.SetAttributes(ctx, getOwnerCredentials(input, target), target.inode, changes)
+	attributes, err := s.fileSystem.SetAttributes(ctx, getOwnerCredentials(input, target), target.Inode, changes)
 	if input.Valid == 0 && errors.Is(err, unix.EPERM) {
 		// An empty request also precedes fallocate and copy_file_range, which need no ownership and clear the bits themselves.
-		return s.fileSystem.GetAttributes(ctx, target.inode)
+		return s.fileSystem.GetAttributes(ctx, target.Inode)
 	}
 	if target.permissions.confirmOwner() && errors.Is(err, unix.EPERM) && !(&requestCaller{Caller: input.Caller}).isInspectable() {
-		return nil, fmt.Errorf("the kernel may have checked a former owner of inode %#x: %w", target.inode, unix.ESTALE)
+		return nil, fmt.Errorf("the kernel may have checked a former owner of inode %#x: %w", target.Inode, unix.ESTALE)
 	}
 	return attributes, err
 }
@@ -158,17 +158,14 @@ func (s *server) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.Stat
 
 // fillEntry fills the reply that gives the kernel a reference to target. Its timeouts stay zero.
 func fillEntry(out *fuse.EntryOut, target *node, attributes *fs.Attributes) {
-	out.NodeId = target.id
+	out.NodeId = target.ID
 	fillAttributes(&out.Attr, target, attributes)
 }
 
 // fillAttributes fills every reply that reports attributes of target.
 func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
-	target.lastAttributes.Store(attributes)
+	target.LastAttributes.Store(attributes)
 	target.permissions.recordReply(attributes, false)
-	if attributes.IsDirectory() {
-		target.directoryAttributes.Store(attributes)
-	}
 	encodeAttributes(out, target, attributes)
 }
 
@@ -183,7 +180,7 @@ func encodeAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 		Rdev:    attributes.Device,
 		Blksize: preferredCallLength,
 	}
-	if target.isRegular && attributes.Size > 0 {
+	if target.IsRegular && attributes.Size > 0 {
 		out.Blksize = preferredReadLength
 	}
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)

@@ -60,7 +60,7 @@ func (s *server) newReadContext(threadID uint32) (context.Context, context.Cance
 
 // getCache returns the cache of target, a regular file.
 func (s *server) getCache(target *node) *sizecache.Cache {
-	target.cacheOnce.Do(func() { target.cache = s.sizeCaches.NewCache(target.id, target.inode, kernelInode{s, target}) })
+	target.cacheOnce.Do(func() { target.cache = s.sizeCaches.NewCache(target.ID, target.Inode, kernelInode{s, target}) })
 	return target.cache
 }
 
@@ -69,7 +69,7 @@ func (s *server) getCache(target *node) *sizecache.Cache {
 func (s *server) completeChange(header *fuse.InHeader, target *node, changed pagereads.Interval, endOffset int64) error {
 	ctx := s.beginRequest(smallRequestLength)
 	defer s.endRequest(ctx, header)
-	if err := s.mappings.UpdatePages(ctx, target.inode, changed); err != nil {
+	if err := s.mappings.UpdatePages(ctx, target.Inode, changed); err != nil {
 		return err
 	}
 	return s.getCache(target).CompleteChange(ctx, header.Pid, endOffset)

@@ -8,11 +8,13 @@ import (
 	"context"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/dentry"
 )
 
-// findRepeatableReply returns the last attributes of bound if they can answer the LOOKUP of name by threadID, or nil.
-func (s *server) findRepeatableReply(threadID uint32, parent *node, name string, bound *node) *fs.Attributes {
-	if bound == nil || !s.mayRepeatAttributes(bound) || !s.fileSystem.HasLeasedEntry(parent.inode, name, bound.inode) ||
+// findRepeatableReply returns the last attributes of bound if they can answer the LOOKUP of location by threadID, or nil.
+func (s *server) findRepeatableReply(threadID uint32, location dentry.Location, entry *dentry.Node) *fs.Attributes {
+	bound := getNode(entry)
+	if !s.mayRepeatAttributes(bound) || !s.fileSystem.HasLeasedEntry(location.Parent.Inode, location.Name, bound.Inode) ||
 		!s.inspector.WillRequestAttributes(threadID) {
 		return nil
 	}
@@ -24,18 +26,18 @@ func (s *server) readFileAttributes(ctx context.Context, threadID uint32, target
 	if s.mayRepeatAttributes(target) && s.inspector.IsOpeningReadOnly(threadID) {
 		return s.fileSystem.RefreshPermissions(ctx, s.getRepeatedAttributes(target))
 	}
-	return s.fileSystem.GetAttributes(ctx, target.inode)
+	return s.fileSystem.GetAttributes(ctx, target.Inode)
 }
 
 // mayRepeatAttributes reports whether the attributes of target cost a round trip, and no handle depends on them.
 func (s *server) mayRepeatAttributes(target *node) bool {
-	return target.lastAttributes.Load() != nil && !target.permissions.hasChangedRemotely.Load() &&
-		!s.getCache(target).IsOpen() && !s.fileSystem.HasLeasedAttributes(target.inode)
+	return target.LastAttributes.Load() != nil && !target.permissions.hasChangedRemotely.Load() &&
+		!s.getCache(target).IsOpen() && !s.fileSystem.HasLeasedAttributes(target.Inode)
 }
 
 // getRepeatedAttributes returns the last reply for target with a true version and size. Its own size may be of another version.
 func (s *server) getRepeatedAttributes(target *node) *fs.Attributes {
-	repeated := *target.lastAttributes.Load()
+	repeated := *target.LastAttributes.Load()
 	if version := s.getCache(target).GetVersion(); version.Timestamp > 0 {
 		repeated.Version, repeated.Size = version.Timestamp, version.Length
 	}

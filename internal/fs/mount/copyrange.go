@@ -34,7 +34,7 @@ func (s *server) copyRange(ctx context.Context, input *fuse.CopyFileRangeIn, sou
 	target, offset := destination.node, int64(input.OffOut)
 	defer target.lockedRequests.beginRequest().endRequest()
 	defer s.getCache(target).BeginResize()()
-	for _, inode := range []uint64{source.node.inode, target.inode} {
+	for _, inode := range []uint64{source.node.Inode, target.Inode} {
 		if err := s.mappings.FlushStores(ctx, inode); err != nil {
 			return 0, err
 		}

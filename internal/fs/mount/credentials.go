@@ -128,7 +128,7 @@ func (c *requestCaller) confirmCheck(state fs.CheckedState, checkedNodes, locked
 		return nil
 	}
 	for _, checked := range slices.Concat(lockedDirectories, checkedNodes) {
-		if checked == nil || checked.inode != state.Inode || checked.permissions.last.Load() == nil {
+		if checked == nil || checked.Inode != state.Inode || checked.permissions.last.Load() == nil {
 			continue
 		}
 		difference := checked.permissions.last.Load().findDifference(permissions{state.Mode, state.UserID, state.GroupID})

@@ -2,59 +2,17 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/nereidfs/nereid/internal/fs"
 )
-
-// changingDirectoryDuration is how long after a change the times of a directory are expected to change again.
-const changingDirectoryDuration = 5 * time.Second
-
-// findChangingDirectory returns the last reported attributes of n if it is a directory that has
-// changed recently, or nil. No lease on its times would last, so a path walk should not read them.
-func (n *node) findChangingDirectory() *fs.Attributes {
-	if previous := n.directoryAttributes.Load(); previous != nil && time.Since(previous.ChangeTime) < changingDirectoryDuration {
-		return previous
-	}
-	return nil
-}
-
-// readDirectoryAttributes returns the reply to a GETATTR or STATX request on a directory.
-func (s *server) readDirectoryAttributes(ctx context.Context, threadID uint32, target *node) (attributes *fs.Attributes, err error) {
-	parent := s.nodes.findParent(target)
-	position := s.pathWalks.recordCheck(threadID, target)
-	if err := s.checkAscent(threadID, target); err != nil {
-		return nil, err
-	}
-	if attributes = s.fileSystem.GetLeasedAttributes(target.inode); attributes == nil {
-		if previous := target.findChangingDirectory(); previous != nil && s.isCheckingPermission(threadID, position) {
-			attributes, err = s.fileSystem.RefreshPermissions(ctx, previous)
-		} else {
-			attributes, err = s.fileSystem.GetAttributes(ctx, target.inode)
-		}
-	}
-	if err == nil {
-		return attributes, s.recordAncestry(threadID, target, parent, attributes)
-	}
-	if errors.Is(err, syscall.ESTALE) {
-		// A working directory is not open, so it can be reclaimed. Calls in it must get as far as ENOENT.
-		removed := *target.directoryAttributes.Load()
-		removed.LinkCount = 0
-		return &removed, nil
-	}
-	return attributes, err
-}
 
 func (s *server) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if s.isOwnThread(&input.InHeader) {
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		directory, err := s.fileSystem.OpenDirectory(ctx, getOpenCredentials(&input.InHeader, target), target.inode)
+		directory, err := s.fileSystem.OpenDirectory(ctx, getOpenCredentials(&input.InHeader, target), target.Inode)
 		if err == nil {
 			out.Fh = s.directories.add(directory)
 		}

@@ -13,11 +13,11 @@
 //   - Mappings and execve use the pages of a second inode, which has every dirty
 //     page. See package mapping, and sharedmemory.go.
 //   - The kernel decides some renames from the identity of its own inodes, so
-//     every name gets its own node ID. See nodes.go. It also assumes that a call
+//     every name gets its own node ID. It also assumes that a call
 //     removed the directory that it looked up, and resolves ".." by itself. See
-//     victim.go and ascent.go.
+//     package dentry.
 //   - The kernel checks permissions against its cached mode and owner. See
-//     permissions.go, credentials.go, and for the cost, pathwalk.go.
+//     permissions.go and credentials.go.
 //
 // # What the kernel holds
 //

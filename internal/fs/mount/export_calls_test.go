@@ -24,7 +24,7 @@ func HoldStalledReadBudget(t *testing.T, handler fuse.RawFileSystem) (release fu
 // InvalidateOpenFiles drops the pages of each open file, whatever they wait for.
 func (m *Mount) InvalidateOpenFiles() {
 	for _, handle := range m.server.files.list() {
-		m.server.connection.InvalidatePages(handle.node.id, 0, 0)
+		m.server.connection.InvalidatePages(handle.node.ID, 0, 0)
 	}
 }
 
@@ -46,14 +46,14 @@ func RefreshLapsedCachesOf(t *testing.T, handler fuse.RawFileSystem) {
 	s := handler.(*server)
 	for _, handle := range s.files.list() {
 		cache := s.getCache(handle.node)
-		if len(s.fileSystem.ListCaches(handle.node.inode)) == 0 {
+		if len(s.fileSystem.ListCaches(handle.node.Inode)) == 0 {
 			continue
 		}
-		set := s.fileSystem.AddCache(handle.node.inode, emptyCache{})
+		set := s.fileSystem.AddCache(handle.node.Inode, emptyCache{})
 		set.RemoveCache(emptyCache{})
 		// The first grant counts as a lapse.
 		if set.HasExpired() || set.CountLapses() > 1 {
-			t.Logf("the subscription of node %d has lapsed", handle.node.id)
+			t.Logf("the subscription of node %d has lapsed", handle.node.ID)
 			require.NoError(t, cache.Refresh(t.Context(), fs.ContentVersion{}))
 		}
 	}

@@ -4,4 +4,4 @@ package mount
 func (m *Mount) PruneNodes() bool { return m.server.pruneOldNodes(0) }
 
 // HasNodeOf reports whether the kernel holds a node of inode.
-func (m *Mount) HasNodeOf(inode uint64) bool { return m.server.nodes.hasNode(inode) }
+func (m *Mount) HasNodeOf(inode uint64) bool { return m.server.nodes.HasNode(inode) }

@@ -22,9 +22,7 @@ func StartIntercepted(t *testing.T, fileSystem *fs.FileSystem, intercept func(fu
 // CountResources returns the number of nodes other than the root, open handles and split calls.
 func (m *Mount) CountResources() int {
 	s := m.server
-	s.nodes.mutex.Lock()
-	defer s.nodes.mutex.Unlock()
-	return len(s.nodes.nodes) - 1 + len(s.nodes.bindings) + len(s.files.list()) + len(s.directories.list()) + s.transfers.CountSplitCalls()
+	return s.nodes.CountEntries() + len(s.files.list()) + len(s.directories.list()) + s.transfers.CountSplitCalls()
 }
 
 // LimitPageCopies sets the number of page copies above which some are evicted.
@@ -47,7 +45,7 @@ func (m *Mount) GetFileSystem() *fs.FileSystem { return m.server.fileSystem }
 // FindTransaction returns the one open transaction of inode, and a function that reports whether its commit has begun.
 func (m *Mount) FindTransaction(inode uint64) (transaction *fs.Transaction, isCommitting func() bool) {
 	for _, handle := range m.server.files.list() {
-		if transaction := handle.transfers.FindTransaction(); transaction != nil && handle.node.inode == inode {
+		if transaction := handle.transfers.FindTransaction(); transaction != nil && handle.node.Inode == inode {
 			return transaction, func() bool { return handle.transfers.FindTransaction() == nil }
 		}
 	}

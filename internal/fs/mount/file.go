@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/dentry"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/fs/mount/mapping"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
@@ -25,7 +26,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		if input.Flags&kernelExecuteFlag != 0 {
 			flags |= fs.OpenForExecution
 		}
-		file, attributes, err := s.fileSystem.OpenFile(ctx, getOpenCredentials(&input.InHeader, target), target.inode, flags)
+		file, attributes, err := s.fileSystem.OpenFile(ctx, getOpenCredentials(&input.InHeader, target), target.Inode, flags)
 		if err != nil {
 			return err
 		}
@@ -40,13 +41,13 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
 		credentials, endChange := beginEntryChange(&input.InHeader, nil, parent)
 		defer endChange()
-		file, attributes, err := s.fileSystem.CreateOrOpen(ctx, credentials, parent.inode, name, int(input.Flags), input.Mode,
+		file, attributes, err := s.fileSystem.CreateOrOpen(ctx, credentials, parent.Inode, name, int(input.Flags), input.Mode,
 			func(inode uint64) (*fs.File, *fs.Attributes, error) {
 				return s.openCreatedElsewhere(ctx, input, parent, inode)
 			})
 		if err == nil {
-			parent.recordChange()
-			err = s.addCreatedFile(ctx, out, nodeName{parent.id, name}, file, attributes, input)
+			parent.RecordChange()
+			err = s.addCreatedFile(ctx, out, parent.getLocation(name), file, attributes, input)
 		}
 		return err
 	})
@@ -54,9 +55,9 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 
 func (s *server) Tmpfile(_ <-chan struct{}, input *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
-		file, attributes, err := s.fileSystem.CreateUnnamed(ctx, getChangeCredentials(&input.InHeader, []*node{parent}, nil), parent.inode, int(input.Flags), input.Mode)
+		file, attributes, err := s.fileSystem.CreateUnnamed(ctx, getChangeCredentials(&input.InHeader, []*node{parent}, nil), parent.Inode, int(input.Flags), input.Mode)
 		if err == nil {
-			err = s.addCreatedFile(ctx, out, nodeName{}, file, attributes, input)
+			err = s.addCreatedFile(ctx, out, dentry.Location{}, file, attributes, input)
 			// The kernel decrements the link count of the reply.
 			out.Nlink = 1
 		}
@@ -64,16 +65,17 @@ func (s *server) Tmpfile(_ <-chan struct{}, input *fuse.CreateIn, out *fuse.Crea
 	})
 }
 
-func (s *server) addCreatedFile(ctx context.Context, out *fuse.CreateOut, name nodeName, file *fs.File, attributes *fs.Attributes, input *fuse.CreateIn) error {
-	created, version := s.nodes.create(name, attributes.Inode, true), attributes.GetContentVersion()
-	created.lastAttributes.Store(attributes)
+func (s *server) addCreatedFile(ctx context.Context, out *fuse.CreateOut, location dentry.Location, file *fs.File, attributes *fs.Attributes, input *fuse.CreateIn) error {
+	created, version := getNode(s.nodes.CreateNode(location, attributes)), attributes.GetContentVersion()
+	created.isUnchecked.Store(true)
+	created.LastAttributes.Store(attributes)
 	// The kernel has no inode to correct yet, so the reply has the confirmed size instead.
 	var size int64
 	if err := s.addFile(ctx, input.Pid, &out.OpenOut, &fileHandle{node: created, file: file, flags: input.Flags}, version, func() (err error) {
 		size, err = s.getCache(created).InitializeSize(ctx, version)
 		return err
 	}); err != nil {
-		s.nodes.forget(created.id, 1)
+		s.nodes.Forget(created.ID, 1)
 		return err
 	}
 	fillEntry(&out.EntryOut, created, replaceSize(attributes, size))
@@ -106,7 +108,7 @@ func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Stat
 		target, cache := handle.node, s.getCache(handle.node)
 		defer target.lockedRequests.beginRequest().endRequest()
 		defer cache.BeginResize()()
-		if err := s.mappings.FlushStores(ctx, target.inode); err != nil {
+		if err := s.mappings.FlushStores(ctx, target.Inode); err != nil {
 			return err
 		}
 		if err := allocateSpace(ctx, input, handle); err != nil {
@@ -132,7 +134,7 @@ func (s *server) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOu
 		return fuse.Status(syscall.ENXIO)
 	}
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
-		if err := s.mappings.FlushStores(ctx, handle.node.inode); err != nil {
+		if err := s.mappings.FlushStores(ctx, handle.node.Inode); err != nil {
 			return err
 		}
 		offset, err := handle.file.Seek(ctx, int64(input.Offset), int(input.Whence))
@@ -140,6 +142,6 @@ func (s *server) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOu
 			return err
 		}
 		out.Offset = uint64(offset)
-		return s.mappings.ShowSize(ctx, handle.node.inode, offset)
+		return s.mappings.ShowSize(ctx, handle.node.Inode, offset)
 	})
 }

@@ -59,7 +59,7 @@ func (s *server) addFile(ctx context.Context, threadID uint32, out *fuse.OpenOut
 	}
 	cache.AddHandle(handle.flags)
 	if handle.flags&unix.O_APPEND != 0 {
-		s.nodes.addAppender(target)
+		s.nodes.AddAppender(target.Node)
 		cache.WatchSizeLimit(threadID)
 	}
 	if threadID == 0 && handle.flags&unix.O_ACCMODE != unix.O_RDONLY {
@@ -88,7 +88,7 @@ func (s *server) openMappingHandle(ctx context.Context, threadID uint32, handle 
 		return nil
 	}
 	handle.mapping, err = s.mappings.OpenHandle(ctx, mapping.OpenRequest{
-		File: handle.file, BaseName: cmp.Or(s.nodes.getName(handle.node).name, "unnamed"), ThreadID: threadID, Flags: handle.flags, Version: version,
+		File: handle.file, BaseName: cmp.Or(s.nodes.GetBaseName(handle.node.Node), "unnamed"), ThreadID: threadID, Flags: handle.flags, Version: version,
 		BeforePageRead: func(ctx context.Context, threadID uint32) error { return s.claimAttachedMapping(ctx, threadID, handle) },
 		OnClose:        func(ctx context.Context) { s.closeFile(ctx, handle.file) },
 	})
@@ -98,7 +98,7 @@ func (s *server) openMappingHandle(ctx context.Context, threadID uint32, handle 
 // addGateFile answers the OPEN of an event of the read gate. The kernel requires the backing file of the inode's other opens.
 func (s *server) addGateFile(nodeID uint64, out *fuse.OpenOut) {
 	out.Fh, out.OpenFlags = gateHandleFlag, fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
-	if backingID, release := s.mappings.RetainBackingID(s.nodes.findNode(nodeID).inode); backingID != 0 {
+	if backingID, release := s.mappings.RetainBackingID(s.findNode(nodeID).Inode); backingID != 0 {
 		out.Fh, out.OpenFlags, out.BackingID = out.Fh|s.gateFiles.add(&gateFile{release}), out.OpenFlags|fuse.FOPEN_PASSTHROUGH, backingID
 	} else {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
@@ -119,7 +119,7 @@ func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 // releaseFile undoes addFile. The mappings of handle keep its fs.File, and so its locks.
 func (s *server) releaseFile(ctx context.Context, handle *fileHandle) {
 	if handle.flags&unix.O_APPEND != 0 {
-		handle.node.appenderCount.Add(-1)
+		handle.node.RemoveAppender()
 	}
 	s.getCache(handle.node).RemoveHandle(handle.flags)
 	_ = handle.transfers.AbortTransaction() // It fails only without a transaction.

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -11,10 +10,6 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
-
-// ownLookupTimeout bounds the mount's own lookup of a name that is not cached. That needs the lock of its directory,
-// whose holder may be waiting for the mount.
-const ownLookupTimeout = 5 * time.Second
 
 // ownCall describes how the requests of a call by the mount on itself are answered.
 // For a GETATTR, the zero value repeats the last reply without waiting, and makes the kernel discard it.
@@ -25,16 +20,12 @@ type ownCall struct {
 	getSize func() (size int64, isValid bool)
 	// holdInodeLock is set in the call of kernelInode.RunWithLock.
 	holdInodeLock func()
-	// placeholder is set in the call of insertPlaceholder.
-	placeholder *placeholder
-	// fileMove is set in the call of startFileMove.
-	fileMove *fileMove
 }
 
 // answerOwnStat returns the reply to the GETATTR of call on the regular file target.
 func (s *server) answerOwnStat(ctx context.Context, call *ownCall, target *node) (*fs.Attributes, error) {
 	if call.readsAttributes {
-		attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
+		attributes, err := s.fileSystem.GetAttributes(ctx, target.Inode)
 		if err != nil {
 			return nil, err
 		}
@@ -42,11 +33,11 @@ func (s *server) answerOwnStat(ctx context.Context, call *ownCall, target *node)
 	}
 	if call.getSize != nil {
 		if size, isValid := call.getSize(); isValid {
-			return replaceSize(target.lastAttributes.Load(), size), nil
+			return replaceSize(target.LastAttributes.Load(), size), nil
 		}
 	}
-	s.connection.InvalidateAttributes(target.id)
-	return target.lastAttributes.Load(), nil
+	s.connection.InvalidateAttributes(target.ID)
+	return target.LastAttributes.Load(), nil
 }
 
 // answerGateStat reports whether it has answered the GETATTR with header, because that comes from the read gate.
@@ -54,12 +45,12 @@ func (s *server) answerGateStat(header *fuse.InHeader, out *fuse.Attr) bool {
 	if !s.gate.IsOwnThread(header.Pid) {
 		return false
 	}
-	target := s.nodes.findNode(header.NodeId)
-	if target == nil || target.lastAttributes.Load() == nil {
+	target := s.findNode(header.NodeId)
+	if target == nil || target.LastAttributes.Load() == nil {
 		return false // The gate is starting.
 	}
-	s.connection.InvalidateAttributes(target.id)
-	encodeAttributes(out, target, target.lastAttributes.Load())
+	s.connection.InvalidateAttributes(target.ID)
+	encodeAttributes(out, target, target.LastAttributes.Load())
 	return true
 }
 
@@ -67,7 +58,7 @@ func (s *server) answerGateStat(header *fuse.InHeader, out *fuse.Attr) bool {
 // function cannot notify the kernel, because its thread lacks the FUSE descriptor.
 func (s *server) callOwnMount(target *node, call *ownCall, flags int, function func(descriptor int) error) bool {
 	err := fusedev.RunPooled(s.wrapOwnCall(call, func() error {
-		descriptor, err := s.connection.OpenNode(target.id, flags)
+		descriptor, err := s.connection.OpenNode(target.ID, flags)
 		if err != nil {
 			return err
 		}

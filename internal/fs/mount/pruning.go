@@ -4,8 +4,6 @@ package mount
 // mount has removed its file. It does not count the memory of the inode's node.
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -28,15 +26,6 @@ func (s *server) runPruning() {
 
 // pruneOldNodes drops the unused nodes that are not among the newest retainedCount. It returns false if the kernel cannot.
 func (s *server) pruneOldNodes(retainedCount int) bool {
-	nodeIDs := s.nodes.listOldIDs(retainedCount)
+	nodeIDs := s.nodes.ListOldIDs(retainedCount)
 	return len(nodeIDs) == 0 || s.connection.PruneNodes(nodeIDs)
-}
-
-// listOldIDs returns the IDs of all nodes but the newest retainedCount.
-func (t *nodeTable) listOldIDs(retainedCount int) []uint64 {
-	t.mutex.Lock()
-	nodeIDs := slices.Collect(maps.Keys(t.nodes))
-	t.mutex.Unlock()
-	slices.Sort(nodeIDs)
-	return nodeIDs[:max(len(nodeIDs)-retainedCount, 0)]
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/dentry"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
 	"github.com/nereidfs/nereid/internal/fs/mount/mapping"
@@ -32,12 +33,6 @@ const (
 	minBytesPerSecond = 4 << 20
 	// closeTimeout bounds closing the files that are open when the connection ends.
 	closeTimeout = 2 * time.Second
-	// kernelTimeout bounds a wait for the kernel to apply a reply, which takes
-	// microseconds. The wait would not end if the waiter held a lock that the kernel needs.
-	kernelTimeout      = time.Second
-	kernelPollInterval = 100 * time.Microsecond
-	// retryInterval separates the attempts of a request that a concurrent one has outdated.
-	retryInterval = time.Millisecond
 )
 
 // server implements fuse.RawFileSystem.
@@ -72,16 +67,12 @@ type server struct {
 	// stalledReadBudget has maxStalledReplyBytes.
 	stalledReadBudget *semaphore.Weighted
 
-	nodes       *nodeTable
+	nodes       *dentry.Table
+	resolver    *dentry.Resolver
 	files       handleTable[fileHandle]
 	gateFiles   handleTable[gateFile]
 	directories handleTable[fs.Directory]
-	lastLookups lastLookups
-	pathWalks   pathWalks
 	queuedCalls *queuedCalls
-	submounts   *submountTable
-	// formerParents maps the ID of each thread whose last request was on a moved directory to the *node of its former parent.
-	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
 	ownThreads sync.Map
 
@@ -102,10 +93,9 @@ func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gat
 		logger:           logger,
 		slowLog:          slowlog.New(logger),
 		kernel:           kernel,
-		nodes:            newNodeTable(fs.RootInode),
 		queuedCalls:      newQueuedCalls(),
-		submounts:        openSubmountTable(),
 	}
+	s.openNamespace()
 	s.transfers = transfer.NewService(transfer.Config{
 		FileSystem:          fileSystem,
 		Inspector:           s.inspector,
@@ -146,8 +136,7 @@ func (s *server) close() {
 	for _, directory := range s.directories.list() {
 		directory.Close()
 	}
-	s.nodes.releaseInodes()
-	s.submounts.close()
+	s.resolver.Close()
 	s.inspector.Close()
 }
 
@@ -156,7 +145,7 @@ func (s *server) serveNode(header *fuse.InHeader, handler func(context.Context, 
 	if err := s.admitCaller(header); err != nil {
 		return s.getStatus(header, err)
 	}
-	target := s.nodes.findNode(header.NodeId)
+	target := s.findNode(header.NodeId)
 	if target == nil {
 		return fuse.Status(syscall.ESTALE)
 	}

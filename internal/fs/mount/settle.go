@@ -53,7 +53,7 @@ func (s *server) settleAfterRefusal(target *node, err error) error {
 // prepareTruncation serves the probe of capabilityName by threadID. If its truncation would be of unknown
 // origin, it makes the cached size current. No later rollback then names the former size.
 func (s *server) prepareTruncation(ctx context.Context, threadID uint32, target *node) {
-	if !target.isRegular || !s.getCache(target).IsOpen() {
+	if !target.IsRegular || !s.getCache(target).IsOpen() {
 		return
 	}
 	sizes := &target.sizes
@@ -62,9 +62,9 @@ func (s *server) prepareTruncation(ctx context.Context, threadID uint32, target 
 	}
 	sizes.RecordUnknownWriter()
 	cachedSize, _ := (kernelInode{s, target}).ReadCachedSize()
-	if attributes, err := s.fileSystem.GetAttributes(ctx, target.inode); err == nil && attributes.Size != cachedSize {
+	if attributes, err := s.fileSystem.GetAttributes(ctx, target.Inode); err == nil && attributes.Size != cachedSize {
 		_ = fusedev.RunIsolated(func() error { // This is a stat like that of a program.
-			descriptor, err := s.connection.OpenNode(target.id, unix.O_PATH)
+			descriptor, err := s.connection.OpenNode(target.ID, unix.O_PATH)
 			if err != nil {
 				return err
 			}

@@ -20,7 +20,7 @@ import (
 func (s *server) isUsedAsSharedMemory(threadID uint32, handle *fileHandle) bool {
 	return handle.mapping != nil && handle.mapping.IsSharedMemory(func() bool {
 		// The mapping of a caller that is not inspectable counts from its first writeback.
-		isMapped, _ := caller.HasWritableSharedMapping(threadID, s.connection.GetDevice(), handle.node.inode)
+		isMapped, _ := caller.HasWritableSharedMapping(threadID, s.connection.GetDevice(), handle.node.Inode)
 		return isMapped
 	})
 }
@@ -38,10 +38,10 @@ func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandl
 		}
 	}
 	if s.isUsedAsSharedMemory(threadID, handle) {
-		lock.MappingID = handle.node.inode
+		lock.MappingID = handle.node.Inode
 	} else if handle.flags&unix.O_ACCMODE == unix.O_RDWR && handle.mapping != nil {
 		// mmap sends no request, and a page fault can only fail with SIGBUS.
-		lock.MappingID, lock.IsMappingPending = handle.node.inode, true
+		lock.MappingID, lock.IsMappingPending = handle.node.Inode, true
 	}
 	err := handle.file.SetLock(ctx, lock, waits)
 	if handle.attachment.recordLockCall(lock, err) {

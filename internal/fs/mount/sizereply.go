@@ -23,18 +23,18 @@ func replaceSize(attributes *fs.Attributes, size int64) *fs.Attributes {
 // readAttributes returns the reply to a GETATTR or STATX request with getattrFlags.
 func (s *server) readAttributes(ctx context.Context, threadID uint32, target *node, getattrFlags uint32, handleID uint64) (*fs.Attributes, error) {
 	switch call := s.findOwnCall(threadID); {
-	case call != nil && !call.readsAttributes && target.id == fuse.FUSE_ROOT_ID:
-		return target.directoryAttributes.Load(), nil // OpenNode opens the root.
-	case target.directoryAttributes.Load() != nil:
-		return s.readDirectoryAttributes(ctx, threadID, target)
-	case !target.isRegular:
-		return s.fileSystem.GetAttributes(ctx, target.inode)
+	case call != nil && !call.readsAttributes && target.ID == fuse.FUSE_ROOT_ID:
+		return target.LastAttributes.Load(), nil // OpenNode opens the root.
+	case target.IsDirectory():
+		return s.resolver.ReadDirectoryAttributes(ctx, threadID, target.Node)
+	case !target.IsRegular:
+		return s.fileSystem.GetAttributes(ctx, target.Inode)
 	case call != nil:
 		return s.answerOwnStat(ctx, call, target)
 	}
 	// The block count and the times must include the stores.
-	if s.mappings.MayHaveStores(target.inode) && !s.inspector.IsCheckingPermission(threadID) {
-		if err := s.mappings.FlushStores(ctx, target.inode); err != nil {
+	if s.mappings.MayHaveStores(target.Inode) && !s.inspector.IsCheckingPermission(threadID) {
+		if err := s.mappings.FlushStores(ctx, target.Inode); err != nil {
 			return nil, err
 		}
 	}
@@ -46,7 +46,7 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 	if err != nil {
 		return nil, err
 	}
-	return replaceSize(attributes, size), s.mappings.ShowSize(ctx, target.inode, size)
+	return replaceSize(attributes, size), s.mappings.ShowSize(ctx, target.Inode, size)
 }
 
 // prepareSize returns the size for the reply to a GETATTR that has read version.
@@ -67,12 +67,12 @@ func (s *server) prepareSize(ctx context.Context, threadID uint32, target *node,
 
 // prepareEntry fills the reply to threadID that gives the kernel a reference to target. After an error, it has dropped that reference.
 func (s *server) prepareEntry(ctx context.Context, threadID uint32, out *fuse.EntryOut, target *node, attributes *fs.Attributes) error {
-	if target.isRegular {
+	if target.IsRegular {
 		cache := s.getCache(target)
 		cache.RecordRequest(threadID)
 		size, err := cache.PrepareLookupReply(ctx, attributes.GetContentVersion())
 		if err != nil {
-			s.nodes.forget(target.id, 1)
+			s.nodes.Forget(target.ID, 1)
 			return err
 		}
 		attributes = replaceSize(attributes, size)
@@ -90,13 +90,13 @@ func (s *server) updateFile(ctx context.Context, input *fuse.SetAttrIn, target *
 	}
 	// A later writeback would replace the time.
 	if isTruncation || input.Valid&fuse.FATTR_MTIME != 0 {
-		if err := s.mappings.FlushStores(ctx, target.inode); err != nil {
+		if err := s.mappings.FlushStores(ctx, target.Inode); err != nil {
 			return nil, err
 		}
 	}
 	attributes, err := s.changeAttributes(ctx, input, target)
 	if err == nil && isTruncation {
-		err = s.mappings.UpdatePages(ctx, target.inode, pagereads.NewSuffix(attributes.Size))
+		err = s.mappings.UpdatePages(ctx, target.Inode, pagereads.NewSuffix(attributes.Size))
 	}
 	if err != nil {
 		return nil, err

@@ -48,7 +48,7 @@ func (s *server) commitTransaction(ctx context.Context, header *fuse.InHeader, h
 		return syscall.EINVAL
 	}
 	// The commit must overwrite earlier stores.
-	if err := s.mappings.FlushStores(ctx, handle.node.inode); err != nil {
+	if err := s.mappings.FlushStores(ctx, handle.node.Inode); err != nil {
 		return err
 	}
 	var change fs.PendingChange

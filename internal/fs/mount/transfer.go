@@ -30,7 +30,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 }
 
 func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (length int, _ error) {
-	if err := s.mappings.FlushStores(ctx, handle.node.inode); err != nil {
+	if err := s.mappings.FlushStores(ctx, handle.node.Inode); err != nil {
 		return 0, err
 	}
 	release, err := s.admitRead(ctx, input, handle.file, int64(len(destination)))
@@ -60,7 +60,7 @@ func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request ca
 	}
 	// A failure means an outage, in which the caches expire. It must not shorten a call that has begun to return.
 	if endOffset := request.Offset + int64(len(data)); s.getCache(handle.node).ShowBytes(ctx, endOffset) == nil {
-		_ = s.mappings.ShowSize(ctx, handle.node.inode, endOffset)
+		_ = s.mappings.ShowSize(ctx, handle.node.Inode, endOffset)
 	}
 	// The buffer can be a mapping, also of another mount, whose pinned pages an expiry drops.
 	// Where looking costs more than the read, only this mount's files count.
@@ -99,7 +99,7 @@ func (s *server) commitWrite(input *fuse.WriteIn, handle *fileHandle, write *tra
 		cache.WatchSizeLimit(input.Pid)
 	}
 	if err := s.runCall(&input.InHeader, write.GetLength(), func(ctx context.Context) error {
-		if err := s.mappings.FlushStores(ctx, handle.node.inode); err != nil {
+		if err := s.mappings.FlushStores(ctx, handle.node.Inode); err != nil {
 			return err
 		}
 		return write.Commit(ctx, getWriteCredentials(input))
@@ -121,7 +121,7 @@ func (s *server) newRequest(header *fuse.InHeader, handle *fileHandle, offset ui
 	return caller.Request{
 		ThreadID: header.Pid,
 		Device:   s.connection.GetDevice(),
-		Inode:    handle.node.inode,
+		Inode:    handle.node.Inode,
 		Offset:   int64(offset),
 		Length:   length,
 	}

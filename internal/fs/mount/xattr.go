@@ -28,7 +28,7 @@ func getXattrChangeCredentials(header *fuse.InHeader, name string, target *node)
 
 func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
-		value, err := s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.inode, name)
+		value, err := s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.Inode, name)
 		if name == capabilityName && len(destination) == 0 && fs.GetErrno(err) != syscall.EIO {
 			s.prepareTruncation(ctx, header.Pid, target)
 		}
@@ -38,7 +38,7 @@ func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string,
 
 func (s *server) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, destination []byte) (uint32, fuse.Status) {
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
-		names, err := s.fileSystem.ListXattrs(ctx, getCredentials(header), target.inode)
+		names, err := s.fileSystem.ListXattrs(ctx, getCredentials(header), target.Inode)
 		var encodedNames []byte
 		for _, name := range names {
 			encodedNames = append(append(encodedNames, name...), 0)
@@ -63,7 +63,7 @@ func (s *server) serveBytes(header *fuse.InHeader, destination []byte, read func
 
 func (s *server) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		return s.fileSystem.SetXattr(ctx, getXattrChangeCredentials(&input.InHeader, name, target), target.inode, name, value, input.Flags)
+		return s.fileSystem.SetXattr(ctx, getXattrChangeCredentials(&input.InHeader, name, target), target.Inode, name, value, input.Flags)
 	})
 }
 
@@ -73,6 +73,6 @@ func (s *server) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fuse.ENODATA
 	}
 	return s.serveNode(header, func(ctx context.Context, target *node) error {
-		return s.fileSystem.RemoveXattr(ctx, getXattrChangeCredentials(header, name, target), target.inode, name)
+		return s.fileSystem.RemoveXattr(ctx, getXattrChangeCredentials(header, name, target), target.Inode, name)
 	})
 }

@@ -1,4 +1,4 @@
-package mount
+package dentry
 
 import (
 	"sync"
@@ -18,7 +18,7 @@ const lookupSlotCount = 4096
 // mount has moved the victim meanwhile, it is alive, so the request must fail
 // with ESTALE instead, on which the kernel repeats its lookups once.
 //
-// The victim is the caller's last lookup. nodeTable.bindings does not identify
+// The victim is the caller's last lookup. Table.bindings does not identify
 // it, because any thread that revalidates the name can change the binding.
 type lastLookups [lookupSlotCount]struct {
 	mutex    sync.Mutex
@@ -26,7 +26,7 @@ type lastLookups [lookupSlotCount]struct {
 	name     nodeName
 	// directory is the inode that was found, or 0 if it is not a directory.
 	directory uint64
-	// hasParentLink is set by recordLink. See ascent.go.
+	// hasParentLink is set by RecordLink. See ascent.go.
 	hasParentLink bool
 	// repetitionTime is set by mayRepeatCall. See localmove.go.
 	repetitionTime time.Time

@@ -1,4 +1,4 @@
-package mount
+package dentry
 
 // A GETATTR of a directory does not tell whether the kernel is checking the search
 // permission or answering a stat. The times of a changing directory cost a round
@@ -38,29 +38,29 @@ type pathWalks [lookupSlotCount]struct {
 }
 
 // recordLookup notes that a lookup in parent has found a node with attributes, or that it has failed if both are nil.
-func (w *pathWalks) recordLookup(threadID uint32, parent, found *node, attributes *fs.Attributes) {
+func (w *pathWalks) recordLookup(threadID uint32, parent, found *Node, attributes *fs.Attributes) {
 	slot := &w[threadID%lookupSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	switch {
 	case found == nil || !attributes.IsDirectory() && !attributes.IsSymlink():
 		slot.walkPosition = walkPosition{threadID: threadID, step: stepEnded}
-	case attributes.IsDirectory() && slot.threadID == threadID && slot.step == stepChecked && slot.nodeID == parent.id:
-		slot.step, slot.nodeID, slot.depth = stepEntered, found.id, slot.depth+1
+	case attributes.IsDirectory() && slot.threadID == threadID && slot.step == stepChecked && slot.nodeID == parent.ID:
+		slot.step, slot.nodeID, slot.depth = stepEntered, found.ID, slot.depth+1
 	default:
 		slot.walkPosition = walkPosition{}
 	}
 }
 
 // recordCheck notes a GETATTR of directory, and returns the thread's position.
-func (w *pathWalks) recordCheck(threadID uint32, directory *node) walkPosition {
+func (w *pathWalks) recordCheck(threadID uint32, directory *Node) walkPosition {
 	slot := &w[threadID%lookupSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	switch {
 	case slot.threadID == threadID && slot.step == stepEnded:
-		slot.step, slot.startInode, slot.nodeID = stepChecked, directory.inode, directory.id
-	case slot.threadID == threadID && slot.step == stepEntered && slot.nodeID == directory.id:
+		slot.step, slot.startInode, slot.nodeID = stepChecked, directory.Inode, directory.ID
+	case slot.threadID == threadID && slot.step == stepEntered && slot.nodeID == directory.ID:
 		slot.step = stepChecked
 	default:
 		slot.walkPosition = walkPosition{}
@@ -79,14 +79,14 @@ func (w *pathWalks) recordStatPath(position walkPosition, statPath caller.StatPa
 }
 
 // isCheckingPermission reports whether a thread at position is certain not to report the attributes of its directory.
-func (s *server) isCheckingPermission(threadID uint32, position walkPosition) bool {
-	if position.statPath.NameCount == 0 && s.inspector.IsCheckingPermission(threadID) {
+func (r *Resolver) isCheckingPermission(threadID uint32, position walkPosition) bool {
+	if position.statPath.NameCount == 0 && r.Inspector.IsCheckingPermission(threadID) {
 		return true
 	}
 	if position.step != stepChecked {
 		return false
 	}
-	statPath := s.inspector.LocateStatPath(threadID, s.connection.GetDevice(), position.statPath)
-	s.pathWalks.recordStatPath(position, statPath)
+	statPath := r.Inspector.LocateStatPath(threadID, r.Connection.GetDevice(), position.statPath)
+	r.pathWalks.recordStatPath(position, statPath)
 	return statPath.StartInode == position.startInode && position.depth < statPath.NameCount
 }

@@ -1,4 +1,4 @@
-package mount
+package dentry
 
 // The kernel resolves ".." from its cached ancestry, without a lookup. In a directory
 // that another mount has moved, "../name" would therefore be another directory's file.
@@ -15,9 +15,9 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-// recordLink notes that threadID has read target from a symbolic link.
-func (l *lastLookups) recordLink(threadID uint32, target string) {
-	slot := &l[threadID%lookupSlotCount]
+// RecordLink notes that threadID has read target from a symbolic link.
+func (r *Resolver) RecordLink(threadID uint32, target string) {
+	slot := &r.lastLookups[threadID%lookupSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	slot.hasParentLink = slot.threadID == threadID && caller.EndsInParent(target)
@@ -35,28 +35,28 @@ func (l *lastLookups) takeParentLink(threadID uint32) bool {
 
 // recordAncestry notes a GETATTR of threadID that has found attributes for directory, and fails
 // it if no later request would reveal a "..". parent is the result of findParent before those were read.
-func (s *server) recordAncestry(threadID uint32, directory, parent *node, attributes *fs.Attributes) error {
-	if parent == nil || attributes.Parent == 0 || attributes.Parent == parent.inode || directory.isInPlaceholder.Load() {
+func (r *Resolver) recordAncestry(threadID uint32, directory, parent *Node, attributes *fs.Attributes) error {
+	if parent == nil || attributes.Parent == 0 || attributes.Parent == parent.Inode || directory.isInPlaceholder.Load() {
 		return nil
 	}
-	if directory.move.Load() != nil || s.nodes.findParent(directory) != parent || s.findOwnCall(threadID) != nil {
+	if directory.move.Load() != nil || r.Nodes.findParent(directory) != parent || r.IsOwnThread(threadID) {
 		return nil
 	}
-	switch s.inspector.FindAscent(threadID, s.lastLookups.takeParentLink(threadID)) {
+	switch r.Inspector.FindAscent(threadID, r.lastLookups.takeParentLink(threadID)) {
 	case caller.AscentHidden:
-		return fmt.Errorf("directory %#x has moved to another parent: %w", directory.inode, syscall.ESTALE)
+		return fmt.Errorf("directory %#x has moved to another parent: %w", directory.Inode, syscall.ESTALE)
 	case caller.AscentUnknown:
-		return s.insertPlaceholder(parent, directory)
+		return r.submounts.insertPlaceholder(parent, directory)
 	case caller.AscentRevealed:
-		s.formerParents.Store(threadID, parent)
+		r.formerParents.Store(threadID, parent)
 	}
 	return nil
 }
 
 // checkAscent fails a GETATTR of directory if threadID has reached it from a former subdirectory.
-func (s *server) checkAscent(threadID uint32, directory *node) error {
-	if parent, _ := s.formerParents.LoadAndDelete(threadID); parent == directory && s.inspector.MayBeAscending(threadID) {
-		return fmt.Errorf("directory %#x is no longer the parent: %w", directory.inode, syscall.ESTALE)
+func (r *Resolver) checkAscent(threadID uint32, directory *Node) error {
+	if parent, _ := r.formerParents.LoadAndDelete(threadID); parent == directory && r.Inspector.MayBeAscending(threadID) {
+		return fmt.Errorf("directory %#x is no longer the parent: %w", directory.Inode, syscall.ESTALE)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package mount
+package dentry
 
 // The kernel revalidates a name without the lock of its directory. If that overlaps a rename on this mount and
 // fails, it detaches the entry that the rename has moved: getcwd fails below it, and its bind mounts are gone.
@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -29,7 +28,7 @@ type localMove struct {
 }
 
 // beginMove records a RENAME request of n, and returns the function that must precede its reply.
-func (n *node) beginMove(oldName nodeName, isExchange bool) (endMove func(isCommitted bool)) {
+func (n *Node) beginMove(oldName nodeName, isExchange bool) (endMove func(isCommitted bool)) {
 	move := &localMove{oldName: oldName, isExchange: isExchange, ended: make(chan struct{}), applied: make(chan struct{})}
 	n.move.Store(move)
 	return func(isCommitted bool) {
@@ -40,8 +39,8 @@ func (n *node) beginMove(oldName nodeName, isExchange bool) (endMove func(isComm
 }
 
 // findMove returns the RENAME request in progress that moves the directory n from name, or nil. n may be nil.
-func (n *node) findMove(name nodeName) *localMove {
-	if n == nil || n.directoryAttributes.Load() == nil {
+func (n *Node) findMove(name nodeName) *localMove {
+	if n == nil || !n.IsDirectory() {
 		return nil
 	}
 	if move := n.move.Load(); move != nil && move.oldName == name && !move.isExchange {
@@ -56,25 +55,24 @@ func (l *lastLookups) mayRepeatCall(threadID uint32) bool {
 	slot := &l[threadID%lookupSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	if time.Since(slot.repetitionTime) < kernelTimeout {
+	if time.Since(slot.repetitionTime) < renameTimeout {
 		return false
 	}
 	slot.repetitionTime = time.Now()
 	return true
 }
 
-// answerWithMovedDirectory fills the reply to such a LOOKUP of threadID in parent.
-func (s *server) answerWithMovedDirectory(threadID uint32, parent, moved *node, out *fuse.EntryOut) {
-	s.pathWalks.recordLookup(threadID, parent, nil, nil)
-	if s.lastLookups.mayRepeatCall(threadID) {
-		s.formerParents.Store(threadID, moved)
+// repeatMovedEntry answers such a LOOKUP of threadID in parent.
+func (r *Resolver) repeatMovedEntry(threadID uint32, parent, moved *Node) Entry {
+	r.pathWalks.recordLookup(threadID, parent, nil, nil)
+	if r.lastLookups.mayRepeatCall(threadID) {
+		r.formerParents.Store(threadID, moved)
 	}
-	s.nodes.addReference(moved)
-	fillEntry(out, moved, moved.directoryAttributes.Load())
+	return r.Nodes.repeatEntry(moved)
 }
 
 // waitForMove reports whether move has succeeded. It then also waits for the kernel, so that the next lookup of the caller cannot overlap it.
-func (s *server) waitForMove(ctx context.Context, parent *node, move *localMove) bool {
+func (r *Resolver) waitForMove(ctx context.Context, parent *Node, move *localMove) bool {
 	select {
 	case <-move.ended:
 	case <-ctx.Done():
@@ -84,12 +82,12 @@ func (s *server) waitForMove(ctx context.Context, parent *node, move *localMove)
 		return false
 	}
 	move.barrier.Do(func() {
-		s.cacheTasks.StartTask(func() {
+		r.tasks.StartTask(func() {
 			defer close(move.applied)
-			s.callOwnMount(parent, &ownCall{}, unix.O_RDONLY|unix.O_DIRECTORY, waitForDirectoryLock)
+			_ = r.callOnNode(parent, unix.O_RDONLY|unix.O_DIRECTORY, waitForDirectoryLock) // A directory that the kernel has dropped has no rename in progress.
 		})
 	})
-	ctx, cancel := context.WithTimeout(ctx, kernelTimeout)
+	ctx, cancel := context.WithTimeout(ctx, renameTimeout)
 	defer cancel()
 	select {
 	case <-move.applied:

@@ -1,0 +1,323 @@
+package dentry
+
+// When a lookup shows that a name has gone, the kernel detaches every mount on it or below it (d_invalidate). If another
+// client has only renamed that directory, the mount first moves the kernel's entry, which takes those mounts along.
+// A LOOKUP reply that gives the new name the existing node does that (d_splice_alias). See journal/bugs/k9-bind-mounts.md.
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+// submountScanFactor is the time from one search for mounts to the next, in multiples of its duration.
+const submountScanFactor = 4
+
+// submountKeeper follows the mounts on the directories of this filesystem, in every mount namespace that /proc shows.
+type submountKeeper struct {
+	environment
+	// ownCalls maps the ID of a thread to the *fileMove or *insertion that it is making.
+	ownCalls sync.Map
+
+	mutex sync.Mutex
+	// descriptor reports each change of the namespace of this process once. It is -1 if /proc is unavailable.
+	descriptor int
+	// nextScanTime spares a listing of many renamed directories a search of all namespaces for each.
+	nextScanTime time.Time
+	// directories holds, by inode, each directory on the path to one of them.
+	directories map[uint64]*Node
+	// files is the set of the regular files that have a mount on them.
+	files map[*Node]struct{}
+	// formerNames maps the nodeName from which one of those has been rebound to its *Node. The kernel may have yet to move it.
+	formerNames sync.Map
+	// movingNodes is the set of those for which startMove has a call in progress.
+	movingNodes sync.Map
+	// These count those calls, and those of startFileMove.
+	startedMoveCount, endedMoveCount atomic.Uint64
+	// retryingThreads has the ID of each thread whose call the kernel may repeat because a move has yet to end.
+	// The value is a func() bool that reports whether the call has failed.
+	retryingThreads sync.Map
+	// moveMutex serializes the attempts of those calls, each of which can move another directory out of its path.
+	moveMutex sync.Mutex
+}
+
+func openSubmountKeeper(shared environment) *submountKeeper {
+	descriptor, _ := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return &submountKeeper{environment: shared, descriptor: descriptor, directories: map[uint64]*Node{}, files: map[*Node]struct{}{}}
+}
+
+func (k *submountKeeper) close() { _ = unix.Close(k.descriptor) }
+
+// recordOwnCall attributes the requests of the calling thread to call, until endCall. It must be called within RunOwnCall.
+func (k *submountKeeper) recordOwnCall(call any) (endCall func()) {
+	threadID := uint32(unix.Gettid())
+	k.ownCalls.Store(threadID, call)
+	return func() { k.ownCalls.Delete(threadID) }
+}
+
+// listSubmountEntries returns the kernel's entries of the directories and regular files that have a mount on them or below them.
+func (k *submountKeeper) listSubmountEntries() map[nodeName]*Node {
+	entries := map[nodeName]*Node{}
+	for _, path := range caller.ListSubmountPaths(k.Connection.GetDevice()) {
+		parentID := uint64(fuse.FUSE_ROOT_ID)
+		for component := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
+			name := nodeName{parentID, component}
+			bound := k.Nodes.findBinding(name)
+			if former, isFormer := k.formerNames.Load(name); isFormer && bound == nil {
+				bound = former.(*Node)
+			}
+			if bound == nil || !bound.IsRegular && !bound.IsDirectory() {
+				break
+			}
+			entries[name], parentID = bound, bound.ID
+		}
+	}
+	return entries
+}
+
+// findDepartedDirectory returns the directory that the kernel still has under name, if that has a mount on it or below it.
+func (k *submountKeeper) findDepartedDirectory(name nodeName, bound *Node) *Node {
+	departed := bound
+	if former, isFormer := k.formerNames.Load(name); isFormer && bound == nil {
+		departed = former.(*Node)
+	}
+	if departed == nil || !departed.IsDirectory() {
+		return nil
+	}
+	if departed.move.Load() != nil || k.findSubmountDirectory(departed.Inode) != departed || k.listSubmountEntries()[name] != departed {
+		k.formerNames.Delete(name)
+		return nil
+	}
+	return departed
+}
+
+// findSubmountDirectory returns the node of inode if there is a mount on it or below it, and otherwise nil.
+func (k *submountKeeper) findSubmountDirectory(inode uint64) *Node {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.updateSubmountsLocked(true)
+	return k.directories[inode]
+}
+
+// replacesMountPoint reports whether the separate node of an appender would detach a mount on name.
+func (k *submountKeeper) replacesMountPoint(name nodeName, appenderNode *Node) bool {
+	bound := k.Nodes.findBinding(name)
+	if bound == nil || bound == appenderNode {
+		return false
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.updateSubmountsLocked(true)
+	_, hasMount := k.files[bound]
+	return hasMount
+}
+
+// updateSubmountsLocked follows the changes of this namespace. Nothing reports those of others, so it looks for them only with mayDetach.
+func (k *submountKeeper) updateSubmountsLocked(mayDetach bool) {
+	startTime := time.Now()
+	count, _ := unix.Poll([]unix.PollFd{{Fd: int32(k.descriptor), Events: unix.POLLPRI}}, 0)
+	isScanDue := mayDetach && !startTime.Before(k.nextScanTime)
+	// Most changes of this namespace concern other filesystems.
+	if !isScanDue && (count <= 0 || len(k.directories)+len(k.files) == 0 && !caller.HasOwnSubmount(k.Connection.GetDevice())) {
+		return
+	}
+	endedMoveCount := k.endedMoveCount.Load()
+	entries := k.listSubmountEntries()
+	// During a move, the mount tables and the bindings can disagree. No binding leads into a placeholder.
+	if k.startedMoveCount.Load() == endedMoveCount {
+		maps.DeleteFunc(k.directories, func(_ uint64, directory *Node) bool { return !k.isBelowPlaceholder(directory) })
+		maps.DeleteFunc(k.files, func(file *Node, _ struct{}) bool { return !k.isBelowPlaceholder(file) })
+	}
+	for _, entry := range entries {
+		if entry.IsRegular {
+			k.files[entry] = struct{}{}
+		} else {
+			k.directories[entry.Inode] = entry
+		}
+	}
+	if mayDetach {
+		k.nextScanTime = startTime.Add(submountScanFactor * time.Since(startTime))
+	}
+}
+
+func (k *submountKeeper) isBelowPlaceholder(n *Node) bool {
+	return slices.ContainsFunc(k.Nodes.listAncestry(n), func(ancestor *Node) bool { return ancestor.isInPlaceholder.Load() })
+}
+
+// keepSubmounts precedes the reply to a LOOKUP of name, which had the node bound, and has found attributes or, if those are nil, no entry.
+func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) error {
+	if isNodeOf(bound, attributes) {
+		return nil
+	}
+	if departed := k.findDepartedDirectory(name, bound); departed != nil && !isNodeOf(departed, attributes) {
+		paths, err := k.findCurrentPaths(ctx, departed)
+		if isMove := k.IsOwnThread(threadID); err != nil || isMove && k.vacateName(parent, paths) || !isMove && k.moveDirectories(ctx, paths) {
+			// Any other reply would detach the entry that the kernel is revalidating, or resolve the old name.
+			return ErrKeepEntry
+		}
+	}
+	// A directory without a node has no mount. Its lookup holds the lock of the parent, and must not wait for a scan.
+	if attributes != nil && attributes.IsDirectory() && k.Nodes.HasNode(attributes.Inode) {
+		if moved := k.findSubmountDirectory(attributes.Inode); moved != nil && moved.move.Load() == nil {
+			k.Nodes.rebind(moved, name, func(formerName nodeName) { k.formerNames.Store(formerName, moved) })
+			if !k.IsOwnThread(threadID) {
+				k.startMove(moved, k.Nodes.getPath(moved)) // The caller may itself hold the locks of a rename.
+				k.retryingThreads.Store(threadID, func() bool { return !k.hasEntryAtBoundName(moved) })
+			}
+		}
+	}
+	return nil
+}
+
+// WaitBeforeRetry precedes each GETATTR. The kernel repeats a call only once after ESTALE. That begins with a permission
+// check, during which the thread holds no lock that a move needs. All uninspectable callers can have thread ID 0.
+func (r *Resolver) WaitBeforeRetry(ctx context.Context, threadID uint32) {
+	k := r.submounts
+	if hasFailed, isRecorded := k.retryingThreads.LoadAndDelete(threadID); isRecorded && threadID != 0 && hasFailed.(func() bool)() {
+		k.waitForSubmountMoves(ctx)
+	}
+}
+
+func (k *submountKeeper) waitForSubmountMoves(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ownLookupTimeout)
+	defer cancel()
+	for k.endedMoveCount.Load() != k.startedMoveCount.Load() {
+		if !clock.Sleep(ctx, kernelPollInterval) {
+			return
+		}
+	}
+}
+
+// findCurrentPaths returns the path of directory or, if that has been removed, those of its former subdirectories that lead to a mount.
+func (k *submountKeeper) findCurrentPaths(ctx context.Context, directory *Node) (map[*Node]string, error) {
+	path, err := k.FileSystem.FindDirectoryPath(ctx, directory.Inode)
+	if errno := fs.GetErrno(err); errno != unix.ENOENT && errno != unix.ESTALE {
+		return map[*Node]string{directory: path}, err
+	}
+	return k.findChildPaths(ctx, directory)
+}
+
+// findChildPaths applies findCurrentPaths to each directory that the kernel has in directory and that leads to a mount.
+func (k *submountKeeper) findChildPaths(ctx context.Context, directory *Node) (map[*Node]string, error) {
+	paths := map[*Node]string{}
+	for name, child := range k.listSubmountEntries() {
+		if name.parentID != directory.ID || child.IsRegular {
+			continue
+		}
+		childPaths, err := k.findCurrentPaths(ctx, child)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(paths, childPaths)
+	}
+	return paths, nil
+}
+
+// vacateName serves a move whose path needs the name in parent under which the kernel still has the directories of paths.
+// Their own paths can need the name that it leaves, so they go to a placeholder first. It reports false if that is impossible.
+func (k *submountKeeper) vacateName(parent *Node, paths map[*Node]string) (mustRepeat bool) {
+	for directory, path := range paths {
+		k.formerNames.Store(k.Nodes.getName(directory), directory)
+		k.Nodes.recordFormerBinding(directory)
+		if err := k.insertPlaceholder(parent, directory); err == nil && directory.isInPlaceholder.Load() {
+			mustRepeat = true
+			k.startMove(directory, path)
+		} else {
+			mustRepeat = mustRepeat || err != nil
+			k.Nodes.deleteFormerBinding(directory)
+		}
+	}
+	return mustRepeat
+}
+
+// moveDirectories reports false if the kernel will move none of the directories of paths.
+func (k *submountKeeper) moveDirectories(ctx context.Context, paths map[*Node]string) (willMove bool) {
+	for directory, path := range paths {
+		willMove = k.moveDirectory(ctx, directory, path) || willMove
+	}
+	return willMove
+}
+
+func (k *submountKeeper) moveDirectory(ctx context.Context, directory *Node, path string) (willMove bool) {
+	// A caller that repeats its call must not keep the lock that the move needs.
+	if _, isMoving := k.movingNodes.Load(directory); isMoving {
+		return true
+	}
+	select {
+	case hasMoved := <-k.startMove(directory, path):
+		if hasMoved && k.hasEntryAtBoundName(directory) {
+			return true
+		}
+		k.Nodes.deleteFormerBinding(directory)
+		currentPath, _ := k.FileSystem.FindDirectoryPath(ctx, directory.Inode)
+		return currentPath != path
+	case <-time.After(moveTimeout): // The caller may hold the lock of a parent.
+		return true
+	}
+}
+
+// hasEntryAtBoundName reports whether no mount table shows directory under another name.
+func (k *submountKeeper) hasEntryAtBoundName(directory *Node) bool {
+	for name, entry := range k.listSubmountEntries() {
+		if entry == directory && name != k.Nodes.getName(directory) {
+			return false
+		}
+	}
+	return true
+}
+
+// startMove looks up path until the kernel has moved its entry of directory there, and returns the channel that reports its success.
+func (k *submountKeeper) startMove(directory *Node, path string) <-chan bool {
+	result := make(chan bool, 1)
+	k.movingNodes.Store(directory, nil)
+	k.startedMoveCount.Add(1)
+	k.tasks.StartTask(func() {
+		defer k.endedMoveCount.Add(1)
+		defer k.movingNodes.Delete(directory)
+		ctx, cancel := context.WithTimeout(k.ctx, k.FileSystem.GetCallTimeout())
+		defer cancel()
+		err := k.RunOwnCall(func() error {
+			for {
+				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
+				if err := k.attemptMove(directory, path); !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.EINTR) || !clock.Sleep(ctx, kernelPollInterval) {
+					return err
+				}
+			}
+		})
+		if err != nil {
+			k.Nodes.deleteFormerBinding(directory)
+		}
+		result <- err == nil
+	})
+	return result
+}
+
+// attemptMove must be called within RunOwnCall.
+func (k *submountKeeper) attemptMove(directory *Node, path string) error {
+	k.moveMutex.Lock()
+	defer k.moveMutex.Unlock()
+	descriptor, err := k.Connection.OpenPath(path, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	_ = unix.Close(descriptor)
+	// The path can have led into another mount, or to another directory.
+	if filepath.Clean(k.Nodes.getPath(directory)) != filepath.Clean(path) || k.Nodes.findBinding(k.Nodes.getName(directory)) != directory {
+		return unix.ENOENT
+	}
+	directory.isInPlaceholder.Store(false)
+	return nil
+}
