@@ -15,3 +15,5 @@ That left `ESTALE` for a change or a reopening. So a mount now keeps a FIFO's in
 **A related bug**: a mount that is paused after a CREATE can lose the file before the kernel's permission check. `ESTALE` made the kernel repeat the open, so that one `O_CREAT|O_EXCL` created its file twice. That check now gives `EIO`.
 
 **Tests.** `TestDescriptorWithoutHandleOutlivesItsInode`, `TestOpenDoesNotCreateAgainIfItsFileIsReclaimed`.
+
+**Fix for a local unlink.** The mount retains the victim before it commits an unlink or a replacing rename, and releases it at FORGET, which follows at once unless something holds the node (`TestPathDescriptorAndBindMountKeepLocallyRemovedInode`). The plan was to pin only after a second without FORGET. No timer is needed, because a retention is only an entry in memory until the next round of pins. A remote unlink is a documented limit.

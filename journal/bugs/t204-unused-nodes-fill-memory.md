@@ -11,3 +11,5 @@
 **What remains.** Kernels before 6.18 lack the notification. Invalidating entries instead was rejected by reasoning: that takes the lock of the directory, detaches mounts and breaks `getcwd`, and the mount cannot tell which entries are in use.
 
 **Tests.** `TestPruningDropsOnlyUnusedNodes`, which is an expected failure on those kernels.
+
+**Pruning silenced inotify (G2).** A watch keeps its inode, but no entry. The kernel forgot the ancestors, the next walk gave them new IDs, and so it gave the watched name a new node too. Sparing directories with known children from pruning would have left the same bug under memory pressure. The table instead keeps a forgotten directory while a node is bound through it, which costs at most one node for each ancestor of a watch (`TestWatchesOutlastPruning`).
