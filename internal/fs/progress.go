@@ -4,7 +4,7 @@ import "time"
 
 // GetLastTransferTime returns when this client last finished sending or receiving staged bytes.
 func (f *FileSystem) GetLastTransferTime() time.Time {
-	return f.kv.GetLastTransferTime()
+	return f.content.GetChunkClient().GetLastTransferTime()
 }
 
 // GetStoreTimeout returns the time after which a call to an unavailable range fails.

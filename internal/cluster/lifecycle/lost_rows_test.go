@@ -115,7 +115,7 @@ func TestRecoveredRangeIsEmptyOnceItsChunksAreDeleted(t *testing.T) {
 		const chunkLength = 5000
 		key, data := wire.AppendOffset([]byte("chunk"), chunkLength), buffer.Allocate(chunkLength)
 		defer data.Release()
-		require.NoError(t, f.NewClient().CommitPayload(t.Context(), kvclient.Put(wire.FirstDataGroup, key, &wire.Value{}).WithGuards(kvclient.IsAbsent()).WithMark(), data))
+		require.NoError(t, f.StartClient().Chunks.CommitPayload(t.Context(), kvclient.Put(wire.FirstDataGroup, key, &wire.Value{}).WithGuards(kvclient.IsAbsent()).WithMark(), data))
 		time.Sleep(time.Second)
 		f.CrashNode(1, 2)
 		f.recoverInSteps(1, 2)
@@ -140,7 +140,7 @@ func TestRangeWithOneCurrentAndCompleteReplicaNeedsNoRecovery(t *testing.T) {
 func TestRecoveryKeepsChunksThatOnlyDiscardedReplicasName(t *testing.T) {
 	runWithConfig(t, testcluster.Config{RunsPlacement: true}, func(t *testing.T, f *fixture) {
 		const chunkLength = 5000
-		client, prefix := f.NewClient(), []byte("chunk")
+		client, prefix := f.StartClient().Chunks, []byte("chunk")
 		getContent := func(index uint64) []byte { return bytes.Repeat([]byte{byte(index + 1)}, chunkLength) }
 		for index := range uint64(3) {
 			data := buffer.Allocate(chunkLength)
@@ -163,7 +163,7 @@ func TestRecoveryKeepsChunksThatOnlyDiscardedReplicasName(t *testing.T) {
 		f.restartAndRequireUsableFilesystem(true)
 		time.Sleep(2 * time.Minute)
 		for index := range uint64(3) {
-			data, err := f.NewClient().ReadBytes(t.Context(), wire.FirstDataGroup+index, prefix, 0, chunkLength)
+			data, err := f.StartClient().Chunks.ReadBytes(t.Context(), wire.FirstDataGroup+index, prefix, 0, chunkLength)
 			require.NoError(t, err)
 			require.Equal(t, getContent(index), data.Bytes())
 			data.Release()

@@ -20,7 +20,7 @@ import (
 // fillRange stores up to chunkCount chunks of 1 MiB in group, and stops when a replica is full.
 func (f *fixture) fillRange(group uint64, chunkCount int) {
 	const chunkLength = 1 << 20
-	client, data := f.NewClient(), buffer.Allocate(chunkLength)
+	client, data := f.StartClient().Chunks, buffer.Allocate(chunkLength)
 	defer data.Release()
 	for index := range chunkCount {
 		put := kvclient.Put(group, wire.AppendOffset(fmt.Append(nil, "chunk", index), chunkLength), &wire.Value{}).WithGuards(kvclient.IsAbsent())

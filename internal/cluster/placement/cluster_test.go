@@ -21,6 +21,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
@@ -34,7 +35,7 @@ const (
 // workload writes payloads to random data groups, and remembers the acknowledged ones.
 type workload struct {
 	t      *testing.T
-	client *kvclient.Client
+	client *chunkclient.Client
 	groups []uint64
 	stop   func()
 }
@@ -45,7 +46,7 @@ func buildPayload(group uint64) []byte {
 
 // startWorkload fails the test if any write fails.
 func startWorkload(t *testing.T, cluster *testcluster.Cluster) *workload {
-	w := &workload{t: t, client: cluster.NewClient()}
+	w := &workload{t: t, client: cluster.StartClient().Chunks}
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
 	task.Go(func() {

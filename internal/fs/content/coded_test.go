@@ -12,7 +12,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
@@ -49,7 +49,7 @@ func (f *fixture) setSealed(isSealed bool) {
 	require.NoError(f.t, leader.SetCode(f.ctx, leader.GetDescriptor().Generation, code, isSealed))
 	store, client := f.startClient()
 	f.store = store
-	f.cluster.WaitUntil("the client knows the code", func() bool { return isSealed || client.KV.CanCode(f.ctx, wire.FirstCodedGroup) })
+	f.cluster.WaitUntil("the client knows the code", func() bool { return isSealed || client.Chunks.CanCode(f.ctx, wire.FirstCodedGroup) })
 }
 
 // listLedRanges returns the ranges of the whole cluster.
@@ -160,9 +160,9 @@ func TestRecodingFollowsTheCodedSpaceInBothDirections(t *testing.T) {
 		f.startMaintenance(f.scanMarks)
 		f.waitForSpace(wire.SpaceCoded, len(expected))
 		f.waitUntilIdle()
-		redundancy, err := f.kv.SurveyPayloads(f.ctx, 2)
+		redundancy, err := f.store.GetChunkClient().SurveyPayloads(f.ctx, 2)
 		require.NoError(t, err)
-		assert.Equal(t, kvclient.PayloadRedundancy{Count: 6, MinSpareCount: 2}, redundancy)
+		assert.Equal(t, chunkclient.PayloadRedundancy{Count: 6, MinSpareCount: 2}, redundancy)
 		f.requireContent(expected)
 
 		f.setSealed(true)
@@ -203,8 +203,8 @@ func TestSurveyCountsTheFragmentsOfASilentNodeAsMissing(t *testing.T) {
 		f.cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(_, destination string, method rpc.Method) bool {
 			return destination == f.cluster.GetNodeName(5) && method == payloadclient.MethodSurvey
 		}})
-		redundancy, err := f.kv.SurveyPayloads(f.ctx, 2)
+		redundancy, err := f.store.GetChunkClient().SurveyPayloads(f.ctx, 2)
 		require.NoError(t, err)
-		assert.Equal(t, kvclient.PayloadRedundancy{Count: 2, IncompleteCount: 2, MinSpareCount: 1}, redundancy)
+		assert.Equal(t, chunkclient.PayloadRedundancy{Count: 2, IncompleteCount: 2, MinSpareCount: 1}, redundancy)
 	})
 }

@@ -74,7 +74,7 @@ func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent,
 }
 
 func (s *Store) fetchPiece(ctx context.Context, inode uint64, piece *wire.Extent) (*buffer.Buffer, error) {
-	data, err := s.kv.ReadBytes(ctx, schema.GetExtentGroup(inode, piece),
+	data, err := s.chunks.ReadBytes(ctx, schema.GetExtentGroup(inode, piece),
 		schema.IntentPrefix(inode, piece.SourceId, piece.SourceOffset), piece.SourceOffset, int(piece.Length))
 	if err != nil {
 		return nil, fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", piece.Length, piece.Offset, inode, err)

@@ -81,7 +81,7 @@ func TestLateDuplicateOfFreedIntentIsDeleted(t *testing.T) {
 				f.cluster.WaitUntil("the intent is freed", func() bool { return len(f.listIntents()) == 0 })
 
 				duplicate := kvclient.Put(intent.Group, intent.Key, &wire.Value{Data: intent.Value.Data}).WithGuards(kvclient.IsAbsent()).WithMark()
-				require.NoError(t, f.kv.CommitPayload(f.ctx, duplicate, data))
+				require.NoError(t, f.store.GetChunkClient().CommitPayload(f.ctx, duplicate, data))
 				require.Len(t, f.listIntents(), 1)
 				if resolvesFirst {
 					f.startMaintenance(f.scanMarks)

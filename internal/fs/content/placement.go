@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -88,9 +89,9 @@ type stripePlacer struct {
 	locations *lru.Cache[stripeKey, location]
 }
 
-func newStripePlacer(client *kvclient.Client, relocation Relocation) *stripePlacer {
+func newStripePlacer(client *kvclient.Client, chunks *chunkclient.Client, relocation Relocation) *stripePlacer {
 	locations, _ := lru.New[stripeKey, location](maxCachedLocationCount) // Only a non-positive capacity fails.
-	rater := &rangeRater{kv: client, router: kvclient.NewRouter(client)}
+	rater := &rangeRater{kv: client, chunks: chunks, router: kvclient.NewRouter(client)}
 	return &stripePlacer{relocation: relocation, rateRange: rater.rateRange, locations: locations}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -16,6 +17,7 @@ const routeRefreshInterval = time.Second
 // rangeRater rates ranges from what a client has cached. It is safe for concurrent use.
 type rangeRater struct {
 	kv     *kvclient.Client
+	chunks *chunkclient.Client
 	router kvclient.Router
 	// refreshTime is nil before the first refresh.
 	refreshTime atomic.Pointer[time.Time]
@@ -27,7 +29,7 @@ func (r *rangeRater) rateRange(ctx context.Context, group uint64, failedGroups [
 	if err != nil || slices.ContainsFunc(failedGroups, route.Range.ContainsGroup) {
 		return rangeRating{}, err
 	}
-	health, isCoded := r.kv.RateRange(group), wire.GetSpace(group) == wire.SpaceCoded
+	health, isCoded := r.chunks.RateRange(group), wire.GetSpace(group) == wire.SpaceCoded
 	rating := rangeRating{
 		// A replicated write waits for its range to recover.
 		isUsable:      health.IsComplete || !isCoded,
@@ -42,7 +44,7 @@ func (r *rangeRater) rateRange(ctx context.Context, group uint64, failedGroups [
 	}
 	// Only a lack of a leader concerns one range alone. Any other failure would repeat on the same nodes.
 	rating.suspectCount = r.countSuspects(route.Range, failedGroups)
-	hasLeader := func(failedGroup uint64) bool { return r.kv.RateRange(failedGroup).HasLeader }
+	hasLeader := func(failedGroup uint64) bool { return r.chunks.RateRange(failedGroup).HasLeader }
 	if rating.suspectCount == len(route.Range.Replicas) && slices.ContainsFunc(failedGroups, hasLeader) {
 		rating.isHealthy = false
 	}

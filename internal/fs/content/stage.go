@@ -117,7 +117,7 @@ func (s *staging) sendHeartbeats() {
 func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.ReaderAt) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "start to stage the pieces")
-	defer clock.BeginQueueWait(ctx, s.store.kv.GetLastTransferTime)()
+	defer clock.BeginQueueWait(ctx, s.store.chunks.GetLastTransferTime)()
 	var reads sync.WaitGroup
 	var hasSlowRead atomic.Bool
 	for intent := range s.planIntents(extent) {
@@ -196,7 +196,7 @@ func (s *staging) buildIntent(intent *wire.Extent) *wire.Operation {
 func (s *staging) waitForPieces(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "wait for the staged pieces")
-	defer clock.BeginQueueWait(ctx, s.store.kv.GetLastTransferTime)()
+	defer clock.BeginQueueWait(ctx, s.store.chunks.GetLastTransferTime)()
 	s.pieces.Wait()
 	return context.Cause(s.ctx)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -25,7 +26,7 @@ const (
 	healthCheckInterval = 100 * time.Millisecond
 )
 
-var errNoCodedRange = fmt.Errorf("%w: no coded range has all of its members", kvclient.ErrNotCoded)
+var errNoCodedRange = fmt.Errorf("%w: no coded range has all of its members", chunkclient.ErrNotCoded)
 
 func (s *staging) newPlacementRequest(intent *wire.Extent, failedAttempts ...*wire.Extent) placementRequest {
 	return placementRequest{inode: s.inode, intent: intent, failedAttempts: failedAttempts, intervalCount: int(s.stored.intervalCount.Load())}
@@ -61,7 +62,7 @@ func (s *staging) storeIntent(intent *wire.Extent, payload *buffer.Buffer) error
 // attemptIntent sends payload to the range of target. With an error, it returns the target of the next attempt, or nil.
 func (s *staging) attemptIntent(target *wire.Extent, payload *buffer.Buffer, findAlternative func() *wire.Extent) (_ *wire.Extent, err error) {
 	if target.IsCoded {
-		if err = s.store.kv.CommitCodedPayload(s.pieceContext, s.buildIntent(target), payload); errors.Is(err, kvclient.ErrNotCoded) {
+		if err = s.store.chunks.CommitCodedPayload(s.pieceContext, s.buildIntent(target), payload); errors.Is(err, chunkclient.ErrNotCoded) {
 			return findAlternative(), err
 		}
 		return nil, err
@@ -80,7 +81,7 @@ func (s *staging) attemptIntent(target *wire.Extent, payload *buffer.Buffer, fin
 		return time.Now().Add(healthCheckInterval)
 	})
 	defer cancel()
-	if err = s.store.kv.CommitPayload(ctx, s.buildIntent(target), payload); errors.Is(err, kvclient.ErrNoSpace) {
+	if err = s.store.chunks.CommitPayload(ctx, s.buildIntent(target), payload); errors.Is(err, kvclient.ErrNoSpace) {
 		return findAlternative(), err
 	}
 	return alternative.Load(), err

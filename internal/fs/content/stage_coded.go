@@ -8,7 +8,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -77,7 +77,7 @@ func (s *staging) commitCodedChunk(chunk *wire.Extent, payload *buffer.Buffer) {
 		s.store.counters.codedBytes.Add(chunk.Length)
 		return
 	}
-	if !errors.Is(err, kvclient.ErrNotCoded) || s.store.requiresCode {
+	if !errors.Is(err, chunkclient.ErrNotCoded) || s.store.requiresCode {
 		s.failIntent(chunk, err)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -56,7 +57,7 @@ type Config struct {
 	StagingBytes int64
 	// CacheBytes limits the cache of prefetched bytes and small reads. 0 selects 48 MiB.
 	CacheBytes int64
-	// RequiresCode makes staging fail with kvclient.ErrNotCoded instead of falling back to the replicated space.
+	// RequiresCode makes staging fail with chunkclient.ErrNotCoded instead of falling back to the replicated space.
 	RequiresCode bool
 	Relocation   Relocation
 }
@@ -64,6 +65,7 @@ type Config struct {
 // Store reads and writes the bytes of files. It is safe for concurrent use.
 type Store struct {
 	kv               *kvclient.Client
+	chunks           *chunkclient.Client
 	stagingBudget    *budget
 	inlineBudget     *budget
 	fetchBudget      *budget
@@ -82,11 +84,13 @@ type Store struct {
 
 // New returns a Store. The caller must Close it before it closes config.KV.
 func New(config Config) *Store {
+	chunks := chunkclient.New(config.KV)
 	store := &Store{
+		chunks:           chunks,
 		kv:               config.KV,
 		stagingBudget:    newBudget(config.KV, max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
 		requiresCode:     config.RequiresCode,
-		placer:           newStripePlacer(config.KV, config.Relocation),
+		placer:           newStripePlacer(config.KV, chunks, config.Relocation),
 		appends:          appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
 		inlineBudget:     newBudget(config.KV, inlineBytes),
 		fetchBudget:      newBudget(config.KV, fetchBytes),
@@ -96,6 +100,9 @@ func New(config Config) *Store {
 	store.tasks, store.lifetime = concurrent.NewGroup()
 	return store
 }
+
+// GetChunkClient returns the client through which the store transfers chunks.
+func (s *Store) GetChunkClient() *chunkclient.Client { return s.chunks }
 
 // Close stops readahead, heartbeats and view leases, and waits for them.
 func (s *Store) Close() {

@@ -47,7 +47,7 @@ func (t *Transaction) replaceCodedChunk(stage *staging, interval mappedInterval,
 		piece.IsCoded = false
 		payload := buffer.Allocate(int(piece.Length))
 		copy(payload.Bytes(), data[piece.Offset-chunk.Offset:])
-		err := t.store.kv.CommitPayload(stage.ctx, stage.buildIntent(piece), payload)
+		err := t.store.chunks.CommitPayload(stage.ctx, stage.buildIntent(piece), payload)
 		if payload.Release(); err != nil {
 			return err
 		}

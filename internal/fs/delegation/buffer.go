@@ -73,7 +73,7 @@ func (h *holder) withProgressTimeout(ctx context.Context) (context.Context, cont
 		if h.getEnding() == endByRevocation {
 			return time.Time{}
 		}
-		return kv.GetLastTransferTime()
+		return h.manager.store.GetChunkClient().GetLastTransferTime()
 	})
 	return ctx, func() {
 		endWait()

@@ -99,7 +99,7 @@ func checkSnapshot(ctx context.Context, config Config, finish func(context.Conte
 	if err := c.checkDirectories(ctx); err != nil {
 		return nil, fmt.Errorf("check directories: %w", err)
 	}
-	if c.report.Chunks, err = config.KV.SurveyPayloads(ctx, c.rangeConcurrency); err != nil {
+	if c.report.Chunks, err = c.content.GetChunkClient().SurveyPayloads(ctx, c.rangeConcurrency); err != nil {
 		return nil, fmt.Errorf("count the copies and fragments of chunks: %w", err)
 	}
 	c.checkLinkCounts()

@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -75,11 +76,11 @@ func (c *checker) checkBytes(ctx context.Context, inode uint64, offset, length i
 	if _, isReported := c.unreadableInodes.Load(inode); isReported {
 		return nil
 	}
-	count, err := c.readBytes(kvclient.WithoutDamageRetries(ctx), inode, offset, length)
+	count, err := c.readBytes(chunkclient.WithoutDamageRetries(ctx), inode, offset, length)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if errors.Is(err, kvclient.ErrUnavailable) && !errors.Is(err, kvclient.ErrBytesDamaged) {
+	if errors.Is(err, kvclient.ErrUnavailable) && !errors.Is(err, chunkclient.ErrBytesDamaged) {
 		// Operators delete the files of the report, so an outage must not add one.
 		return fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", length, offset, inode, err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/fsck"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -35,7 +36,7 @@ func (f *fixture) requireUnavailable(isDropped func(source, address string, meth
 	defer f.cluster.Network.SetMessageFaults(memnet.MessageFaults{})
 	report, err := fsck.Check(f.t.Context(), fsck.Config{KV: f.kv})
 	require.ErrorIs(f.t, err, kvclient.ErrUnavailable, "report: %+v", report)
-	require.NotErrorIs(f.t, err, kvclient.ErrBytesDamaged)
+	require.NotErrorIs(f.t, err, chunkclient.ErrBytesDamaged)
 }
 
 func TestUnavailableBytesAreNotReportedAsDamage(t *testing.T) {

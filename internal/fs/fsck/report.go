@@ -3,7 +3,7 @@ package fsck
 import (
 	"fmt"
 
-	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 )
 
 // maxListedProblems bounds Report.Problems.
@@ -56,7 +56,7 @@ type Report struct {
 	// VerifiedBytes counts the file bytes that were read from data ranges.
 	VerifiedBytes int64 `json:"verified_bytes"`
 	// Chunks describes the present redundancy. A missing copy or fragment is no problem, because nodes restore it.
-	Chunks kvclient.PayloadRedundancy `json:"chunks"`
+	Chunks chunkclient.PayloadRedundancy `json:"chunks"`
 	// ProblemCount is 0 for an undamaged filesystem. Problems lists the first 1000.
 	ProblemCount int       `json:"problem_count"`
 	Problems     []Problem `json:"problems"`

@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -67,7 +68,7 @@ func runRecoder(ctx context.Context, config Config) {
 }
 
 func (r *recoder) runPass(ctx context.Context) {
-	canCode := r.config.KV.CanCode(ctx, schema.GetCodedGroup(rand.Uint64(), 0))
+	canCode := r.codedStore.GetChunkClient().CanCode(ctx, schema.GetCodedGroup(rand.Uint64(), 0))
 	previousRanges := r.ranges
 	r.ranges = map[uint64]*recodeState{}
 	for _, led := range r.config.ListLedRanges() {
@@ -156,7 +157,7 @@ func (r *recoder) rewriteCandidates(ctx context.Context) {
 }
 
 func (r *recoder) logFailure(ctx context.Context, err error, subjectName string, subjectID uint64) {
-	if ctx.Err() == nil && !errors.Is(err, kvclient.ErrNotCoded) {
+	if ctx.Err() == nil && !errors.Is(err, chunkclient.ErrNotCoded) {
 		r.config.Logger.Warn("maintenance failed and will be retried", "task", "recode", subjectName, subjectID, "error", err)
 	}
 }

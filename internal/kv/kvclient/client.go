@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
@@ -103,15 +102,9 @@ type Client struct {
 	subscriptions subscriptionTable
 	sharedHolds   sharedHoldTable
 
-	credits *flowcontrol.Sender
-	// overdueBytes limits the payloads that are committed but still on their way to a follower.
-	overdueBytes *semaphore.Weighted
+	pressures *flowcontrol.PressureCache
 	// slowUntil maps a node ID to the time.Time until which no writer waits for it, and readers prefer another replica.
 	slowUntil sync.Map
-	coding    codingState
-	progress  transferProgress
-	// nodeProgress maps a node ID to its *transferProgress.
-	nodeProgress sync.Map
 }
 
 // New returns a client. It connects on first use.
@@ -128,10 +121,8 @@ func New(config Config) *Client {
 		ownerID:       config.OwnerID,
 		senderID:      generateID(config.OwnerID),
 		startTime:     time.Now(),
-		coding:        codingState{layouts: newLayoutCache(), openBatches: map[fragmentBatchKey]*fragmentBatch{}},
 		sharedHolds:   sharedHoldTable{holds: map[uint64][]*sharedHold{}},
-		credits:       flowcontrol.NewSender(config.RPC),
-		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
+		pressures:     flowcontrol.NewPressureCache(),
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}
 	c.probers = newProberTable(c)

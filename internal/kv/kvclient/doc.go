@@ -14,8 +14,7 @@
 // request at its anchor in the background, and later calls on the same groups
 // wait for that. A failed write therefore never lands on top of a later one.
 //
-// A Reservation lets a transaction commit that keeps losing to faster clients. The
-// timeout of a payload's transfer restarts whenever an earlier one ends (progress.go).
+// A Reservation lets a transaction commit that keeps losing to faster clients.
 //
 // ReadCached answers from a cache while a read lease lasts. A leader recalls the
 // lease before another client's write applies (see package readlease), and

@@ -23,13 +23,8 @@ var (
 	ErrReadOnly = rpc.ErrAccessDenied
 	// ErrSnapshotExpired reports a read at a timestamp that no hold covers.
 	ErrSnapshotExpired = errors.New("snapshot has expired")
-	// ErrNotCoded reports a payload that must be stored in the replicated space instead. Its key may exist in the coded space.
-	ErrNotCoded = errors.New("payload cannot be erasure-coded now")
 	// ErrBytesMissing reports that the leader has no payload for part of a ReadBytes call.
 	ErrBytesMissing = errors.New("bytes are missing")
-	// ErrBytesDamaged accompanies the ErrUnavailable of a ReadBytes call if the leader has
-	// the key of a payload, and a majority of the voters responded without restoring it.
-	ErrBytesDamaged = errors.New("bytes are damaged")
 )
 
 // ConditionError reports a transaction that had no effect because a condition was false.
@@ -66,6 +61,9 @@ func getOutcomeError(outcome *wire.Outcome) error {
 		return fmt.Errorf("%w: the outcome is %v", ErrUnavailable, outcome.GetStatus())
 	}
 }
+
+// GetOutcomeError returns the error that Client.Commit reports for outcome.
+func GetOutcomeError(outcome *wire.Outcome) error { return getOutcomeError(outcome) }
 
 // IgnoreConditionError returns nil for a *ConditionError, and otherwise err.
 func IgnoreConditionError(err error) error {

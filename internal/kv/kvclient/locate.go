@@ -120,8 +120,8 @@ func (c *Client) cacheLocations(response *wire.LocateResponse) {
 	for _, node := range response.Addresses {
 		c.addresses.Store(node.NodeId, node.Address)
 		// Gossip lags behind the node's own responses.
-		if node.Pressure != nil && c.credits.GetPressure(node.Address) == nil {
-			c.credits.RecordPressure(node.Address, node.Pressure)
+		if node.Pressure != nil && c.pressures.GetPressure(node.Address) == nil {
+			c.pressures.RecordPressure(node.Address, node.Pressure)
 		}
 	}
 	for _, route := range response.Routes {

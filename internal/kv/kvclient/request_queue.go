@@ -39,7 +39,7 @@ func (c *Client) sendQueuedAttempt(ctx context.Context, route *wire.Route, nodeI
 // requestQueues distinguishes a request that waits behind the client's earlier requests to a node from one that is
 // stuck. Later requests do not count, so a stuck request times out on a busy client too. The zero value is ready for use.
 type requestQueues struct {
-	// progress maps a node ID to the *transferProgress of its slow requests.
+	// progress maps a node ID to the *clock.TransferProgress of its slow requests.
 	progress sync.Map
 }
 
@@ -47,19 +47,19 @@ type requestQueues struct {
 func (q *requestQueues) beginRequest(ctx context.Context, nodeID uint64, timeout time.Duration) (endRequest func(hasSucceeded bool)) {
 	startTime := time.Now()
 	endWait := clock.BeginQueueWait(ctx, func() time.Time {
-		if time.Since(startTime) < slowTransferDuration {
+		if time.Since(startTime) < clock.SlowTransferDuration {
 			return time.Time{}
 		}
-		return q.getProgress(nodeID).getLastEarlierEndTime(startTime)
+		return q.getProgress(nodeID).GetLastEarlierEndTime(startTime)
 	})
 	return func(hasSucceeded bool) {
-		if endWait(); hasSucceeded && time.Since(startTime) >= slowTransferDuration {
-			q.getProgress(nodeID).recordTransfer(startTime, timeout)
+		if endWait(); hasSucceeded && time.Since(startTime) >= clock.SlowTransferDuration {
+			q.getProgress(nodeID).RecordTransfer(startTime, timeout)
 		}
 	}
 }
 
-func (q *requestQueues) getProgress(nodeID uint64) *transferProgress {
-	progress, _ := q.progress.LoadOrStore(nodeID, &transferProgress{})
-	return progress.(*transferProgress)
+func (q *requestQueues) getProgress(nodeID uint64) *clock.TransferProgress {
+	progress, _ := q.progress.LoadOrStore(nodeID, &clock.TransferProgress{})
+	return progress.(*clock.TransferProgress)
 }

@@ -8,8 +8,14 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// routeCheckInterval is the period at which a slow bulk call looks for a new leader.
-const routeCheckInterval = 250 * time.Millisecond
+const (
+	// routeCheckInterval is the period at which a slow bulk call looks for a new leader.
+	routeCheckInterval = 250 * time.Millisecond
+	// followerTimeout is how long a bulk call waits for a follower before it turns to the leader.
+	followerTimeout = 500 * time.Millisecond
+	// slowPeriod is how long a node counts as slow after it has delayed a transfer.
+	slowPeriod = 5 * time.Second
+)
 
 // GetRangeDelay returns the delay (see package detector) within which the leader and a majority of the range of group answer.
 func (c *Client) GetRangeDelay(group uint64) time.Duration {
@@ -36,14 +42,10 @@ func (c *Client) isDelayedByOwnLink(nodeID uint64) bool {
 	return c.rpc.IsDelayedByOwnLink(address)
 }
 
-// waitForOwnLink returns true once the client's link does not explain a late response of nodeID, and false if ctx ends.
-func (c *Client) waitForOwnLink(ctx context.Context, nodeID uint64) bool {
-	for c.isDelayedByOwnLink(nodeID) {
-		if !clock.Sleep(ctx, routeCheckInterval) {
-			return false
-		}
-	}
-	return ctx.Err() == nil
+// GetPressure returns nil unless the node has recently been saturated or stalled. It does not block.
+func (c *Client) GetPressure(nodeID uint64) *wire.Pressure {
+	address, _ := c.getAddress(nodeID)
+	return c.pressures.GetPressure(address)
 }
 
 // cancelIfSlowFollower returns a context that ends once followerTimeout has

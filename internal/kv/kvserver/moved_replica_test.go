@@ -16,7 +16,7 @@ import (
 func TestWriterSendsPayloadsToFollowersThatHaveMoved(t *testing.T) {
 	const nodeCount, payloadSize = 5, 4096
 	runCluster(t, testcluster.Config{NodeCount: nodeCount}, 0, func(t *testing.T, cluster *testcluster.Cluster) {
-		client := cluster.NewClient()
+		client := cluster.StartClient().Chunks
 		data := buffer.Allocate(payloadSize)
 		defer data.Release()
 		commitPayload := func() {

@@ -32,7 +32,7 @@ func TestBulkCallsLeaveNodeWhosePayloadDiskIsStalled(t *testing.T) {
 		}
 	}}
 	runCluster(t, config, 1, func(t *testing.T, cluster *testcluster.Cluster) {
-		client, group, data := cluster.NewClient(), getGroup(0), buffer.Allocate(8192)
+		client, group, data := cluster.StartClient().Chunks, getGroup(0), buffer.Allocate(8192)
 		commitPayload := func(prefix string) error {
 			return client.CommitPayload(t.Context(), kvclient.Put(group, wire.AppendOffset([]byte(prefix), 8192), &wire.Value{}), data)
 		}
@@ -45,7 +45,7 @@ func TestBulkCallsLeaveNodeWhosePayloadDiskIsStalled(t *testing.T) {
 		require.NoError(t, commitPayload("b"), "the followers are a majority")
 		cluster.TransferLeadership(group, 1)
 
-		reader := cluster.NewClient()
+		reader := cluster.StartClient().Chunks
 		for index := range 100 {
 			actual, err := reader.ReadBytes(t.Context(), group, []byte{"ab"[index%2]}, 0, 8192)
 			require.NoError(t, err)
@@ -56,7 +56,7 @@ func TestBulkCallsLeaveNodeWhosePayloadDiskIsStalled(t *testing.T) {
 
 func TestReadsAvoidFollowerThatHasJustReturned(t *testing.T) {
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
-		client, group := cluster.NewClient(), getGroup(0)
+		client, group := cluster.StartClient().Chunks, getGroup(0)
 		operation := kvclient.Put(group, wire.AppendOffset([]byte("a"), 8192), &wire.Value{})
 		require.NoError(t, client.CommitPayload(t.Context(), operation, buffer.Allocate(8192)))
 		followerIndex := (cluster.WaitForLeader(group) + 1) % 3

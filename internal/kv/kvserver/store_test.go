@@ -265,8 +265,8 @@ func TestClientCutOffFromLeaderIsServedThroughFollower(t *testing.T) {
 		data := buffer.Allocate(len(testKey))
 		copy(data.Bytes(), testKey)
 		put := kvclient.Put(wire.FirstDataGroup, wire.AppendOffset(nil, int64(len(testKey))), &wire.Value{})
-		require.NoError(t, client.KV.CommitPayload(t.Context(), put, data))
-		stored, err := client.KV.ReadBytes(t.Context(), wire.FirstDataGroup, nil, 0, len(testKey))
+		require.NoError(t, client.Chunks.CommitPayload(t.Context(), put, data))
+		stored, err := client.Chunks.ReadBytes(t.Context(), wire.FirstDataGroup, nil, 0, len(testKey))
 		require.NoError(t, err)
 		require.Equal(t, testKey, stored.Bytes())
 		requireCommit(t, cluster.NewClient(), newAddition(0, 1))
@@ -329,7 +329,7 @@ func TestRangesSplitOnSizeAndPayloadsStayReadable(t *testing.T) {
 	const payloadSize, groupCount = 100_000, 16
 	config := testcluster.Config{ConfigureNode: func(_ int, config *node.Config) { config.SplitBytes = 3 * payloadSize }}
 	runCluster(t, config, 0, func(t *testing.T, cluster *testcluster.Cluster) {
-		client := cluster.NewClient()
+		client := cluster.StartClient().Chunks
 		content := make([]byte, 2*payloadSize)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 		for index := range uint64(groupCount) {

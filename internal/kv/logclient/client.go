@@ -43,7 +43,7 @@ type Client struct {
 // New returns a Client that uses the routes and connections of kv.
 func New(kv *kvclient.Client) *Client {
 	c := &Client{kv: kv, router: kvclient.NewRouter(kv)}
-	c.transport = &logTransport{client: c, credits: flowcontrol.NewSender(c.router.RPC), nodes: map[uint64]*logNode{}}
+	c.transport = &logTransport{client: c, credits: flowcontrol.NewSender(c.router.RPC, c.router.Pressures), nodes: map[uint64]*logNode{}}
 	return c
 }
 

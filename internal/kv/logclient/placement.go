@@ -61,7 +61,7 @@ func (t *logTransport) computeCostLocked(nodeIDs []uint64) (cost logCost) {
 		if !isReachable || node.avoidsLogs || now.Sub(node.faultTime) < logReportLifetime || t.client.router.IsSlow(nodeID) {
 			cost.avoidedCount++
 		}
-		if address, _ := t.client.router.GetAddress(nodeID); t.credits.GetPressure(address).IsSaturated() || t.client.kv.GetPressure(nodeID).IsSaturated() {
+		if t.client.kv.GetPressure(nodeID).IsSaturated() {
 			cost.saturatedCount++
 		}
 		cost.load += node.logCount * node.logCount

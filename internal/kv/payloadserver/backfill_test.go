@@ -185,11 +185,11 @@ func TestReadJoinsCopiesThatNoOneMemberHas(t *testing.T) {
 			data := buffer.Allocate(length)
 			rand.Read(data.Bytes())
 			expected = append(expected, data.Bytes()...)
-			require.NoError(t, f.client.KV.CommitPayload(t.Context(), kvclient.Put(f.group, wire.AppendOffset(nil, int64(len(expected))), &wire.Value{}), data))
+			require.NoError(t, f.client.Chunks.CommitPayload(t.Context(), kvclient.Put(f.group, wire.AppendOffset(nil, int64(len(expected))), &wire.Value{}), data))
 		}
 		f.dropCalls("", payloadclient.MethodSurvey)
 		f.CrashNode(0)
-		data, err := f.client.KV.ReadBytes(t.Context(), f.group, nil, 0, len(expected))
+		data, err := f.client.Chunks.ReadBytes(t.Context(), f.group, nil, 0, len(expected))
 		require.NoError(t, err)
 		require.Equal(t, expected, data.Bytes())
 	})

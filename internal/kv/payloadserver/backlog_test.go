@@ -28,7 +28,7 @@ func (f *fixture) catchUpDuringWrite(isMarked bool) {
 	defer data.Release()
 	var writer errgroup.Group
 	writer.Go(func() error {
-		return f.client.KV.CommitPayload(f.t.Context(), kvclient.Put(f.group, []byte("key"), &wire.Value{IsMarked: isMarked}), data)
+		return f.client.Chunks.CommitPayload(f.t.Context(), kvclient.Put(f.group, []byte("key"), &wire.Value{IsMarked: isMarked}), data)
 	})
 	time.Sleep(500 * time.Millisecond)
 	require.NoError(f.t, f.getServer(0).WaitForMember(f.t.Context(), f.getReplica(0).GetDescriptor(), f.GetNode(2).GetID()))

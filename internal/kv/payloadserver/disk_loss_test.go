@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -85,9 +85,9 @@ func TestThreeCorruptFragmentsGiveAnErrorAndNoBytes(t *testing.T) {
 			f.corruptParts(index)
 		}
 		for _, written := range f.payloads {
-			_, err := f.client.KV.ReadBytes(t.Context(), f.group, written.prefix, 0, len(written.data))
+			_, err := f.client.Chunks.ReadBytes(t.Context(), f.group, written.prefix, 0, len(written.data))
 			require.ErrorContains(t, err, payloadclient.ErrNotRestorable.Error())
-			require.ErrorIs(t, err, kvclient.ErrBytesDamaged)
+			require.ErrorIs(t, err, chunkclient.ErrBytesDamaged)
 		}
 		// The inversion of the same bytes restores them, so nothing may have been deleted or overwritten.
 		f.corruptParts(0)

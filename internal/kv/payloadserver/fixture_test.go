@@ -84,7 +84,7 @@ func runFixture(t *testing.T, code *wire.ErasureCode, test func(*testing.T, *fix
 			require.NoError(t, leader.SetCode(t.Context(), leader.GetDescriptor().Generation, code, false))
 		}
 		f.client = f.StartClient()
-		f.WaitUntil("the client knows the code", func() bool { return code == nil || f.client.KV.CanCode(t.Context(), f.group) })
+		f.WaitUntil("the client knows the code", func() bool { return code == nil || f.client.Chunks.CanCode(t.Context(), f.group) })
 		test(t, f)
 	})
 }
@@ -118,9 +118,9 @@ func (f *fixture) tryWrite(group uint64, length int) (testPayload, error) {
 	defer data.Release()
 	rand.Read(data.Bytes())
 	written := testPayload{group: group, prefix: []byte(rand.Text()), data: bytes.Clone(data.Bytes())}
-	put, commit := kvclient.Put(group, written.getKey(), &wire.Value{}).WithGuards(kvclient.IsAbsent()), f.client.KV.CommitPayload
+	put, commit := kvclient.Put(group, written.getKey(), &wire.Value{}).WithGuards(kvclient.IsAbsent()), f.client.Chunks.CommitPayload
 	if wire.GetSpace(group) == wire.SpaceCoded {
-		commit = f.client.KV.CommitCodedPayload
+		commit = f.client.Chunks.CommitCodedPayload
 	}
 	err := commit(f.t.Context(), put, data)
 	written.reference = put.GetPut().Payload
@@ -142,7 +142,7 @@ func (f *fixture) requireContent() {
 	for _, expected := range f.payloads {
 		length := len(expected.data)
 		for _, bounds := range [][2]int{{0, length}, {length / 3, length/2 + 1}, {length - 1, length}} {
-			data, err := f.client.KV.ReadBytes(f.t.Context(), expected.group, expected.prefix, int64(bounds[0]), bounds[1]-bounds[0])
+			data, err := f.client.Chunks.ReadBytes(f.t.Context(), expected.group, expected.prefix, int64(bounds[0]), bounds[1]-bounds[0])
 			require.NoError(f.t, err)
 			require.True(f.t, bytes.Equal(expected.data[bounds[0]:bounds[1]], data.Bytes()), "bytes %v of %d", bounds, length)
 			data.Release()

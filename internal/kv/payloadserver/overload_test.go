@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/credit"
 	"github.com/nereidfs/nereid/internal/net/flowcontrol"
@@ -29,9 +30,9 @@ func (f *fixture) writeChunk(client *testcluster.Client, length int) error {
 	defer data.Release()
 	put := kvclient.Put(f.group, wire.AppendOffset([]byte(rand.Text()), int64(length)), &wire.Value{}).WithGuards(kvclient.IsAbsent())
 	if f.group == codedGroup {
-		return client.KV.CommitCodedPayload(f.t.Context(), put, data)
+		return client.Chunks.CommitCodedPayload(f.t.Context(), put, data)
 	}
-	return client.KV.CommitPayload(f.t.Context(), put, data)
+	return client.Chunks.CommitPayload(f.t.Context(), put, data)
 }
 
 // startWriters starts clientCount clients that each write chunkCount chunks at once. The result counts the unfinished writes.
@@ -96,7 +97,7 @@ func TestKeyWaitsForTheCreditOfASaturatedMember(t *testing.T) {
 		f.WaitUntil("a new client knows the pressure", func() bool {
 			f.client = f.StartClient()
 			defer time.Sleep(time.Second)
-			return f.client.KV.CanCode(t.Context(), f.group) && f.client.KV.RateRange(f.group).IsUnderPressure
+			return f.client.Chunks.CanCode(t.Context(), f.group) && f.client.Chunks.RateRange(f.group).IsUnderPressure
 		})
 		startTime, result := time.Now(), make(chan error, 1)
 		go func() { result <- f.writeChunk(f.client, wire.MaxPayloadSize) }()
@@ -149,7 +150,7 @@ func TestLateMemberIsHedgedWithinTheBudget(t *testing.T) {
 		hedgeCount := 0
 		for range writeCount {
 			if err := f.writeChunk(f.client, 5000); err != nil {
-				require.ErrorIs(t, err, kvclient.ErrNotCoded)
+				require.ErrorIs(t, err, chunkclient.ErrNotCoded)
 				hedgeCount++
 			}
 		}
@@ -164,11 +165,11 @@ func TestStalledDiskEndsAWriteWithoutAHedgeBudget(t *testing.T) {
 		var writes sync.WaitGroup
 		startTime := time.Now()
 		for range 12 { // The last ones wait for a credit.
-			writes.Go(func() { assert.ErrorIs(t, f.writeChunk(f.client, wire.MaxPayloadSize), kvclient.ErrNotCoded) })
+			writes.Go(func() { assert.ErrorIs(t, f.writeChunk(f.client, wire.MaxPayloadSize), chunkclient.ErrNotCoded) })
 		}
 		writes.Wait()
 		assert.Less(t, time.Since(startTime), 2*time.Second, "virtual time")
-		assert.False(t, f.client.KV.CanCode(t.Context(), f.group))
+		assert.False(t, f.client.Chunks.CanCode(t.Context(), f.group))
 		close(*f.stallEnd.Load())
 		f.WaitUntil("the client codes again", func() bool { return f.writeChunk(f.client, 5000) == nil })
 	})
@@ -183,7 +184,7 @@ func TestFailureOfASaturatedMemberEndsItsQueue(t *testing.T) {
 			for range 16 {
 				writes.Go(func() {
 					if err := f.writeChunk(client, 1<<20); err != nil {
-						assert.ErrorIs(t, err, kvclient.ErrNotCoded)
+						assert.ErrorIs(t, err, chunkclient.ErrNotCoded)
 					}
 				})
 			}

@@ -215,7 +215,7 @@ func TestRecoveryUnmarksChunks(t *testing.T) {
 		data := buffer.Allocate(5000)
 		defer data.Release()
 		key := wire.AppendOffset([]byte("chunk"), 5000)
-		require.NoError(t, f.client.KV.CommitPayload(t.Context(), kvclient.Put(f.group, key, &wire.Value{}).WithGuards(kvclient.IsAbsent()).WithMark(), data))
+		require.NoError(t, f.client.Chunks.CommitPayload(t.Context(), kvclient.Put(f.group, key, &wire.Value{}).WithGuards(kvclient.IsAbsent()).WithMark(), data))
 		f.CrashNode(1, 2)
 		f.recoverOnFirstNode()
 		value, err := f.client.KV.Get(t.Context(), f.group, key)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -62,7 +63,7 @@ func TestWriteFailsWithoutItsQuorum(t *testing.T) {
 	runInBothSpaces(t, func(t *testing.T, f *fixture) {
 		expectedError, blockedNames := kvclient.ErrUnavailable, []string{"node1", "node2"}
 		if f.group == codedGroup {
-			expectedError, blockedNames = kvclient.ErrNotCoded, blockedNames[:1]
+			expectedError, blockedNames = chunkclient.ErrNotCoded, blockedNames[:1]
 		}
 		f.Network.Partition([]string{f.client.Name}, blockedNames)
 		_, err := f.tryWrite(f.group, 5000)
@@ -88,18 +89,18 @@ func TestStalledDiskDelaysNoCallForTwoSeconds(t *testing.T) {
 		defer close(*f.stallEnd.Load())
 		startTime := time.Now()
 		if _, err := f.tryWrite(f.group, 5000); f.group == codedGroup {
-			require.ErrorIs(t, err, kvclient.ErrNotCoded)
-			require.True(t, f.client.KV.CanCode(t.Context(), f.group), "one delay may be a pause")
+			require.ErrorIs(t, err, chunkclient.ErrNotCoded)
+			require.True(t, f.client.Chunks.CanCode(t.Context(), f.group), "one delay may be a pause")
 			_, err = f.tryWrite(f.group, 5000)
-			require.ErrorIs(t, err, kvclient.ErrNotCoded)
-			require.False(t, f.client.KV.CanCode(t.Context(), f.group))
+			require.ErrorIs(t, err, chunkclient.ErrNotCoded)
+			require.False(t, f.client.Chunks.CanCode(t.Context(), f.group))
 		} else {
 			require.NoError(t, err)
 		}
 		for _, written := range f.payloads {
 			require.Less(t, time.Since(startTime), 2*time.Second, "virtual time")
 			startTime = time.Now()
-			data, err := f.NewClient().ReadBytes(t.Context(), f.group, written.prefix, 0, len(written.data))
+			data, err := f.StartClient().Chunks.ReadBytes(t.Context(), f.group, written.prefix, 0, len(written.data))
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(written.data, data.Bytes()))
 		}
@@ -117,7 +118,7 @@ func TestSealedRangeRefusesPayloadsAndLosesItsCodeOnlyWhenEmpty(t *testing.T) {
 		require.ErrorContains(t, leader.RemoveReplica(t.Context(), leader.GetDescriptor().Generation, f.GetNode(1).GetID()), "can only be replaced")
 		require.NoError(t, setCode(leader.GetDescriptor().Code, true))
 		_, err := f.tryWrite(f.group, 5000)
-		require.ErrorIs(t, err, kvclient.ErrNotCoded)
+		require.ErrorIs(t, err, chunkclient.ErrNotCoded)
 		count, err := f.getServer(0).CountPayloads(leader.GetDescriptor())
 		require.NoError(t, err)
 		require.EqualValues(t, 1, count)
@@ -143,7 +144,7 @@ func TestSmallReadTakesOneCallOnceThePayloadIsKnown(t *testing.T) {
 		}})
 		for _, written := range f.payloads {
 			for offset := 0; offset+readLength <= len(written.data); offset += 7 * readLength {
-				data, err := f.client.KV.ReadBytes(t.Context(), f.group, written.prefix, int64(offset), readLength)
+				data, err := f.client.Chunks.ReadBytes(t.Context(), f.group, written.prefix, int64(offset), readLength)
 				require.NoError(t, err)
 				require.Equal(t, written.data[offset:][:readLength], data.Bytes())
 				require.EqualValues(t, 1, callCount.Swap(0))
@@ -170,7 +171,7 @@ func TestConcurrentDegradedReadsShareTheirFetches(t *testing.T) {
 			var reads sync.WaitGroup
 			for offset := 0; offset < len(written.data); offset += pieceLength {
 				reads.Go(func() {
-					data, err := f.client.KV.ReadBytes(t.Context(), f.group, written.prefix, int64(offset), pieceLength)
+					data, err := f.client.Chunks.ReadBytes(t.Context(), f.group, written.prefix, int64(offset), pieceLength)
 					assert.NoError(t, err)
 					assert.True(t, bytes.Equal(written.data[offset:][:pieceLength], data.Bytes()))
 				})

@@ -30,6 +30,11 @@ type pressureReport struct {
 	isProbing   bool
 }
 
+// NewPressureCache returns an empty cache.
+func NewPressureCache() *PressureCache {
+	return &PressureCache{reports: map[string]pressureReport{}}
+}
+
 // RecordPressure replaces the pressure of address. pressure may be nil.
 func (c *PressureCache) RecordPressure(address string, pressure *wire.Pressure) {
 	c.mutex.Lock()

@@ -22,7 +22,7 @@ const (
 
 // Sender obtains credits for one client. Nodes give each Sender an equal share. It is safe for concurrent use.
 type Sender struct {
-	PressureCache
+	pressures    *PressureCache
 	client       *rpc.Client
 	id           uint64
 	lastSequence atomic.Uint64
@@ -44,9 +44,9 @@ type account struct {
 	peakTime               time.Time
 }
 
-// NewSender returns a sender without allowances.
-func NewSender(client *rpc.Client) *Sender {
-	return &Sender{PressureCache: PressureCache{reports: map[string]pressureReport{}}, client: client, id: rand.Uint64() | 1, accounts: map[string]*account{}}
+// NewSender returns a sender without allowances. It records the pressure that nodes report in pressures.
+func NewSender(client *rpc.Client, pressures *PressureCache) *Sender {
+	return &Sender{pressures: pressures, client: client, id: rand.Uint64() | 1, accounts: map[string]*account{}}
 }
 
 // Request describes the bytes of one transfer.
@@ -143,7 +143,7 @@ func (s *Sender) listOpenSequences(address string) []uint64 {
 
 func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.CreditID, isOnlyTransfer bool) error {
 	method := MethodRequestCredit
-	for method.IsLongPoll = s.GetPressure(request.Address).GetQueueDelay() >= firstPollDuration; ; method.IsLongPoll = true {
+	for method.IsLongPoll = s.pressures.GetPressure(request.Address).GetQueueDelay() >= firstPollDuration; ; method.IsLongPoll = true {
 		maxWait := firstPollDuration
 		if method.IsLongPoll {
 			maxWait = maxPollDuration
@@ -164,7 +164,7 @@ func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.Cre
 		if _, err := s.client.Call(ctx, request.Address, method, poll, response, nil); err != nil {
 			return err
 		}
-		s.RecordPressure(request.Address, response.Pressure)
+		s.pressures.RecordPressure(request.Address, response.Pressure)
 		if response.HasAdvanced && request.OnProgress != nil {
 			request.OnProgress()
 		}
@@ -187,7 +187,7 @@ func (s *Sender) beginTransferLocked(address string, byteCount int64, id *wire.C
 func (t *Transfer) Finish(receipt *wire.CreditReceipt) {
 	s := t.sender
 	if receipt != nil {
-		s.RecordPressure(t.address, receipt.Pressure)
+		s.pressures.RecordPressure(t.address, receipt.Pressure)
 	} else if !t.usesAllowance {
 		s.client.Send(t.address, methodReturnCredit, t.Claim.Id) // If this is lost, the credit expires.
 	}

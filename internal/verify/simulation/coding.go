@@ -8,6 +8,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/payloadserver"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -65,7 +66,7 @@ func (s *simulation) checkRecoding() {
 	ctx, store := context.Background(), s.cluster.NewClient()
 	for _, inode := range s.inodes {
 		s.retryUntilSuccess("recoding", repairTimeout, func() error {
-			if !store.CanCode(ctx, schema.GetCodedGroup(inode, 0)) {
+			if !chunkclient.New(store).CanCode(ctx, schema.GetCodedGroup(inode, 0)) {
 				return errors.New("the coded space accepts no chunk")
 			}
 			for piece, err := range content.ScanPieces(ctx, store.Read, inode) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
@@ -12,9 +13,10 @@ import (
 // Client is a client process with its own network endpoint.
 type Client struct {
 	// Name is the name of the endpoint in Cluster.Network.
-	Name string
-	KV   *kvclient.Client
-	RPC  *rpc.Client
+	Name   string
+	KV     *kvclient.Client
+	Chunks *chunkclient.Client
+	RPC    *rpc.Client
 
 	endpoint  *memnet.Endpoint
 	closeOnce sync.Once
@@ -38,6 +40,7 @@ func (c *Cluster) StartClient() *Client {
 		c.config.ConfigureClient(&config)
 	}
 	client.KV = kvclient.New(config)
+	client.Chunks = chunkclient.New(client.KV)
 	c.clients = append(c.clients, client)
 	return client
 }

@@ -1,14 +1,13 @@
-package kvclient
+package chunkclient
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/erasure"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -16,42 +15,23 @@ import (
 // codeCheckInterval is the least time between two refreshes of routes that do not allow coding.
 const codeCheckInterval = time.Second
 
-// codingState is what a client remembers between its calls on the coded space.
-type codingState struct {
-	// lateNodes are the last choice for a read, and failingNodes get no coded write.
-	lateNodes, failingNodes faultHistory
-	// fullTimes maps a node ID to the time.Time at which it last refused a part for lack of space.
-	fullTimes  sync.Map
-	hedges     hedgeBudget
-	leaderless leaderlessRanges
-	// nextCheckTime is relative to Client.startTime.
-	nextCheckTime atomic.Int64
-	// decodeDebt is about the number of reads that must pass before a late one may decode early.
-	decodeDebt atomic.Int64
-	layouts    *layoutCache
-
-	batchMutex sync.Mutex
-	// openBatches holds the batches that further reads may join.
-	openBatches map[fragmentBatchKey]*fragmentBatch
-}
-
 func (c *Client) isReachable(nodeID uint64) bool {
-	address, isKnown := c.getAddress(nodeID)
-	return !isKnown || c.rpc.IsReachable(address)
+	address, isKnown := c.router.GetAddress(nodeID)
+	return !isKnown || c.router.RPC.IsReachable(address)
 }
 
 // isResponsive reports whether the member's node is reachable and has not just been late with a read.
 func (c *Client) isResponsive(member *wire.ReplicaDescriptor) bool {
-	return !c.coding.lateNodes.hasRepeatedFault(member.NodeId) && c.isReachable(member.NodeId)
+	return !c.lateNodes.hasRepeatedFault(member.NodeId) && c.isReachable(member.NodeId)
 }
 
 // hasWorkingQuorum reports whether a write quorum of descriptor is free of known failures. Slowness is none.
 func (c *Client) hasWorkingQuorum(descriptor *wire.RangeDescriptor) bool {
-	isAdvancing := func(member *wire.ReplicaDescriptor) bool { return !c.GetPressure(member.NodeId).GetIsStalled() }
+	isAdvancing := func(member *wire.ReplicaDescriptor) bool { return !c.kv.GetPressure(member.NodeId).GetIsStalled() }
 	// Disks that stall together share their cause, which no other choice of nodes avoids.
 	isStallShared := !descriptor.HasMajority(isAdvancing)
 	return descriptor.HasWriteQuorum(func(member *wire.ReplicaDescriptor) bool {
-		return c.isReachable(member.NodeId) && !c.coding.failingNodes.hasRepeatedFault(member.NodeId) && (isStallShared || isAdvancing(member))
+		return c.isReachable(member.NodeId) && !c.failingNodes.hasRepeatedFault(member.NodeId) && (isStallShared || isAdvancing(member))
 	})
 }
 
@@ -62,15 +42,15 @@ func (c *Client) CanCode(ctx context.Context, group uint64) bool {
 
 // findUsableCode returns nil unless the range of group accepts payloads and none of its members has failed.
 func (c *Client) findUsableCode(ctx context.Context, group uint64) *wire.ErasureCode {
-	route := c.routes.Find(group)
-	if route == nil && c.refreshRoute(ctx, group) == nil {
-		route = c.routes.Find(group)
+	route := c.router.Routes.Find(group)
+	if route == nil && c.router.RefreshRoute(ctx, group) == nil {
+		route = c.router.Routes.Find(group)
 	}
 	if descriptor := route.GetRange(); descriptor.GetCode() != nil && !descriptor.IsSealed && c.hasWorkingQuorum(descriptor) {
 		return descriptor.Code
 	}
-	if now, next := time.Since(c.startTime), c.coding.nextCheckTime.Load(); int64(now) >= next && c.coding.nextCheckTime.CompareAndSwap(next, int64(now+codeCheckInterval)) {
-		c.refreshRouteInBackground(group)
+	if now, next := time.Since(c.startTime), c.nextCheckTime.Load(); int64(now) >= next && c.nextCheckTime.CompareAndSwap(next, int64(now+codeCheckInterval)) {
+		c.router.RefreshRouteInBackground(group)
 	}
 	return nil
 }
@@ -90,20 +70,20 @@ func (c *Client) CommitCodedPayload(ctx context.Context, operation *wire.Operati
 	}
 	reference, fragments, err := erasure.Encode(data, code)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return fmt.Errorf("%w: %w", kvclient.ErrInvalidRequest, err)
 	}
 	defer erasure.ReleaseFragments(fragments)
 	const offsetLength = 8
 	reference.FirstSlot = getFirstSlot(operation.Key[:max(len(operation.Key)-offsetLength, 0)], code)
 	if err = c.writePayload(ctx, operation, reference, fragments); err != nil && ctx.Err() == nil {
-		c.refreshRouteInBackground(operation.Group) // The write may have ended before any member could report a newer route.
-		if errors.Is(err, ErrNoSpace) {
+		c.router.RefreshRouteInBackground(operation.Group) // The write may have ended before any member could report a newer route.
+		if errors.Is(err, kvclient.ErrNoSpace) {
 			return fmt.Errorf("%w: %w", ErrNotCoded, err)
 		}
 		return fmt.Errorf("%w: %s", ErrNotCoded, err.Error())
 	}
 	if err == nil {
-		c.coding.hedges.recordWrite(int64(reference.Length))
+		c.hedges.recordWrite(int64(reference.Length))
 	}
 	return err
 }

@@ -1,10 +1,11 @@
-package kvclient
+package chunkclient
 
 import (
 	"context"
 	"math"
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -30,16 +31,16 @@ type payloadSurvey struct {
 // marked keys, whose bytes may be in flight. A node that does not answer counts as empty.
 func (c *Client) SurveyPayloads(ctx context.Context, concurrency int) (PayloadRedundancy, error) {
 	s := &payloadSurvey{client: c}
-	if err := c.VisitRanges(ctx, wire.FirstCodedGroup, wire.FirstMetadataGroup-1, concurrency, s.surveyGroups); err != nil {
+	if err := c.kv.VisitRanges(ctx, wire.FirstCodedGroup, wire.FirstMetadataGroup-1, concurrency, s.surveyGroups); err != nil {
 		return PayloadRedundancy{}, err
 	}
-	err := c.VisitRanges(ctx, wire.FirstDataGroup, math.MaxUint64, concurrency, s.surveyGroups)
+	err := c.kv.VisitRanges(ctx, wire.FirstDataGroup, math.MaxUint64, concurrency, s.surveyGroups)
 	return s.result, err
 }
 
 func (s *payloadSurvey) surveyGroups(ctx context.Context, firstGroup, lastGroup uint64) error {
 	var rows []*wire.Row
-	err := VisitGroups(ctx, s.client.Read, firstGroup, lastGroup, payloadclient.MaxSurveyCount, func(row *wire.Row) (err error) {
+	err := kvclient.VisitGroups(ctx, s.client.kv.Read, firstGroup, lastGroup, payloadclient.MaxSurveyCount, func(row *wire.Row) (err error) {
 		if row.Value.Payload != nil && !row.Value.IsMarked {
 			rows = append(rows, row)
 		}
@@ -58,26 +59,26 @@ func (s *payloadSurvey) surveyGroups(ctx context.Context, firstGroup, lastGroup 
 // a payload that was deleted or moved meanwhile does not count as incomplete.
 func (s *payloadSurvey) surveyRows(ctx context.Context, rows []*wire.Row) error {
 	c := s.client
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()
 	for len(rows) > 0 {
-		route, err := c.findRoute(ctx, rows[0].Group)
+		route, err := c.router.FindRoute(ctx, rows[0].Group)
 		if err != nil {
 			return err
 		}
 		var reads []*wire.Read
 		for _, row := range rows {
 			if route.Range.ContainsGroup(row.Group) {
-				reads = append(reads, ReadKey(row.Group, row.Key))
+				reads = append(reads, kvclient.ReadKey(row.Group, row.Key))
 			}
 		}
 		storedCounts, voterCount := s.countParts(ctx, route.Range, rows[:len(reads)])
-		results, err := c.Read(ctx, reads...)
+		results, err := c.kv.Read(ctx, reads...)
 		if err != nil {
 			return err
 		}
-		_ = c.refreshRoute(ctx, rows[0].Group) // After a failure, the known route is the best one.
-		if c.routes.Find(rows[0].Group).GetRange().GetGeneration() != route.Range.Generation {
+		_ = c.router.RefreshRoute(ctx, rows[0].Group) // After a failure, the known route is the best one.
+		if c.router.Routes.Find(rows[0].Group).GetRange().GetGeneration() != route.Range.Generation {
 			continue
 		}
 		for index, result := range results {
@@ -98,7 +99,7 @@ func (s *payloadSurvey) countParts(ctx context.Context, descriptor *wire.RangeDe
 			continue
 		}
 		voterCount++
-		address, isKnown := s.client.getAddress(member.NodeId)
+		address, isKnown := s.client.router.GetAddress(member.NodeId)
 		if !isKnown {
 			continue
 		}
@@ -106,7 +107,7 @@ func (s *payloadSurvey) countParts(ctx context.Context, descriptor *wire.RangeDe
 		for _, row := range rows {
 			request.Parts = append(request.Parts, row.Value.Payload.GetStoredPart(member.Slot))
 		}
-		response, _ := payloadclient.Survey(ctx, s.client.rpc, address, request) // A node that does not answer counts as empty.
+		response, _ := payloadclient.Survey(ctx, s.client.router.RPC, address, request) // A node that does not answer counts as empty.
 		for index, isStored := range response.GetIsStored() {
 			if isStored {
 				storedCounts[index]++

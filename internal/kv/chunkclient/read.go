@@ -1,4 +1,4 @@
-package kvclient
+package chunkclient
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -16,12 +17,6 @@ const lateReadDelay = 1200 * time.Millisecond
 
 // readProbeDelay is the age at which a read asks the members for their pressure, in time for the decision to hedge.
 const readProbeDelay = 700 * time.Millisecond
-
-// CommitPayload applies operation, which must be an idempotent put, with data as its payload.
-// It sends data to every replica directly, and borrows it. It returns once a majority has synced both.
-func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
-	return c.writePayload(ctx, operation, wire.NewPayloadReference(data.Bytes()), []*buffer.Buffer{data})
-}
 
 // ReadBytes returns [offset, offset+length) of the byte stream under prefix,
 // from any replica, or from the fragments in the coded space. The caller releases the buffer.
@@ -54,7 +49,7 @@ func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix [
 	startTime := time.Now()
 	// A node that is answering earlier reads is only busy.
 	lateContext, stopTimer := clock.WithSlidingTimeout(ctx, lateReadDelay, func() time.Time {
-		return c.getNodeProgress(askedNodeID.Load()).getLastEarlierEndTime(startTime).Add(lateReadDelay)
+		return c.getNodeProgress(askedNodeID.Load()).GetLastEarlierEndTime(startTime).Add(lateReadDelay)
 	})
 	defer stopTimer()
 	stopHedge := context.AfterFunc(lateContext, func() {
@@ -62,7 +57,7 @@ func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix [
 		lateNodeID := askedNodeID.Load()
 		data, err := c.assembleBytes(ctx, newRequest(), nil, lateNodeID)
 		if hedgeResult <- data; err == nil {
-			c.markSlow(lateNodeID)
+			c.router.MarkSlow(lateNodeID)
 			cancel()
 		}
 	})
@@ -81,18 +76,18 @@ func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix [
 // readFromReplica stores the node of each attempt in askedNodeID.
 func (c *Client) readFromReplica(ctx context.Context, request *wire.RangeRequest, askedNodeID *atomic.Uint64) (*buffer.Buffer, error) {
 	length, startTime := int(request.GetReadBytes().Length), time.Now()
-	response, data, err := c.executeCall(ctx, rangeCall{
-		request: request, acceptsFollower: true, beforeAttempt: func(_ *wire.Route, nodeID uint64) { askedNodeID.Store(nodeID) },
+	response, data, err := c.router.ExecuteCall(ctx, kvclient.Call{
+		Request: request, AcceptsFollower: true, BeforeAttempt: func(_ *wire.Route, nodeID uint64) { askedNodeID.Store(nodeID) },
 	})
 	if parts := response.GetPayloadSlices(); parts != nil {
 		return c.assembleBytes(ctx, request, parts, 0)
 	}
 	if err == nil {
-		c.getNodeProgress(askedNodeID.Load()).recordTransfer(startTime, lateReadDelay)
+		c.getNodeProgress(askedNodeID.Load()).RecordTransfer(startTime, lateReadDelay)
 	}
 	if err == nil && len(data.Bytes()) != length {
 		defer data.Release()
-		return nil, fmt.Errorf("%w: the response has %d bytes, expected %d", ErrUnavailable, len(data.Bytes()), length)
+		return nil, fmt.Errorf("%w: the response has %d bytes, expected %d", kvclient.ErrUnavailable, len(data.Bytes()), length)
 	}
 	return data, err
 }

@@ -1,4 +1,4 @@
-package kvclient
+package chunkclient
 
 import (
 	"time"
@@ -21,26 +21,20 @@ type RangeHealth struct {
 	QueueDelay time.Duration
 }
 
-// GetPressure returns nil unless the node has recently been saturated or stalled. It does not block.
-func (c *Client) GetPressure(nodeID uint64) *wire.Pressure {
-	address, _ := c.getAddress(nodeID)
-	return c.credits.GetPressure(address)
-}
-
 // RateRange describes the range of group from cached state. It does not block.
 func (c *Client) RateRange(group uint64) RangeHealth {
-	route := c.routes.Find(group)
+	route := c.router.Routes.Find(group)
 	if route == nil {
 		return RangeHealth{}
 	}
 	descriptor := route.Range
 	lacksCode := wire.GetSpace(group) == wire.SpaceCoded && descriptor.Code == nil
-	health := RangeHealth{IsKnown: true, HasLeader: c.coding.leaderless.hasLeader(route), IsComplete: !lacksCode && !descriptor.IsSealed && c.hasWorkingQuorum(descriptor)}
+	health := RangeHealth{IsKnown: true, HasLeader: c.leaderless.hasLeader(route), IsComplete: !lacksCode && !descriptor.IsSealed && c.hasWorkingQuorum(descriptor)}
 	for _, member := range descriptor.Replicas {
-		if fullTime, wasFull := c.coding.fullTimes.Load(member.NodeId); wasFull && time.Since(fullTime.(time.Time)) < fullPeriod {
+		if fullTime, wasFull := c.fullTimes.Load(member.NodeId); wasFull && time.Since(fullTime.(time.Time)) < fullPeriod {
 			health.IsShortOfSpace = true
 		}
-		if pressure := c.GetPressure(member.NodeId); pressure.IsSaturated() {
+		if pressure := c.kv.GetPressure(member.NodeId); pressure.IsSaturated() {
 			health.IsUnderPressure, health.QueueDelay = true, max(health.QueueDelay, pressure.GetQueueDelay())
 		}
 	}

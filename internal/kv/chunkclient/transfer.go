@@ -1,4 +1,4 @@
-package kvclient
+package chunkclient
 
 import (
 	"context"
@@ -78,11 +78,11 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 	if !w.needsAttempt(previous) {
 		return
 	}
-	address, isKnown := c.getAddress(member.NodeId)
+	address, isKnown := c.router.GetAddress(member.NodeId)
 	if !isKnown {
-		c.startBackground(func() {
-			_ = c.refreshRoute(c.lifetime, w.operation.Group) // The next tick repeats it.
-			if _, isKnown := c.getAddress(member.NodeId); isKnown {
+		c.router.StartBackground(func() {
+			_ = c.router.RefreshRoute(c.router.Lifetime, w.operation.Group) // The next tick repeats it.
+			if _, isKnown := c.router.GetAddress(member.NodeId); isKnown {
 				w.signalProgress()
 			}
 		})
@@ -92,7 +92,7 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 		NodeId: member.NodeId, Group: w.operation.Group, Key: w.operation.Key, Part: w.reference.GetStoredPart(member.Slot),
 		Generation: generation, IsKeyDeferred: w.keyResult == nil,
 	}
-	ctx, cancel := c.withTransferTimeout(c.lifetime, c.timeout)
+	ctx, cancel := c.withTransferTimeout(c.router.Lifetime, c.kv.GetTimeout())
 	started := &transfer{cancel: cancel, finished: make(chan struct{}), isStaged: previous != nil && previous.isStaged}
 	var data *buffer.Buffer
 	if !started.isStaged {
@@ -100,20 +100,20 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 		started.isQueued.Store(true)
 	}
 	w.transfers[recipient{member.NodeId, member.Slot}] = started
-	c.startBackground(func() {
+	c.router.StartBackground(func() {
 		defer cancel()
 		if data != nil {
 			started.err = w.sendPart(ctx, address, request, data, started)
 			data.Release()
 		} else {
-			_, started.err = c.rpc.Call(ctx, address, payloadclient.MethodStore, request, &started.response, nil)
+			_, started.err = c.router.RPC.Call(ctx, address, payloadclient.MethodStore, request, &started.response, nil)
 		}
 		// Only the recipient can tell that it has lost the bytes.
 		if _, isRefused := errors.AsType[*rpc.RemoteError](started.err); isRefused || started.err == nil {
 			started.isStaged = !isRefused && started.response.Status != wire.StorePayloadResponse_NO_SPACE
 		}
 		if route := started.response.Route; route != nil {
-			c.routes.Insert(route)
+			c.router.Routes.Insert(route)
 		}
 		started.endTime = time.Now()
 		close(started.finished)
@@ -125,8 +125,8 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 func (w *payloadWrite) sendPart(ctx context.Context, address string, request *wire.StorePayloadRequest, data *buffer.Buffer, attempt *transfer) error {
 	c, partID := w.client, request.Part.GetID()
 	granted, err := c.credits.Acquire(ctx, flowcontrol.Request{
-		Address: address, ByteCount: len(data.Bytes()), Class: rpc.ClassBulk, Sequence: w.sequence, PartID: partID[:], IsBackground: w.isBackground,
-		OnProgress: func() { c.recordTransfer(w.startTime) }, MaxProgressInterval: c.timeout / progressReportCount,
+		Address: address, ByteCount: len(data.Bytes()), Class: rpc.ClassBulk, Sequence: w.sequence, PartID: partID[:], IsBackground: c.isBackground,
+		OnProgress: func() { c.recordTransfer(w.startTime) }, MaxProgressInterval: c.kv.GetTimeout() / progressReportCount,
 	})
 	if err != nil {
 		return err
@@ -136,7 +136,7 @@ func (w *payloadWrite) sendPart(ctx context.Context, address string, request *wi
 		w.signalProgress()
 	}
 	request.Claim = granted.Claim
-	if _, err = c.rpc.Call(ctx, address, payloadclient.MethodStore, request, &attempt.response, data); err == nil {
+	if _, err = c.router.RPC.Call(ctx, address, payloadclient.MethodStore, request, &attempt.response, data); err == nil {
 		c.recordTransfer(w.startTime)
 	}
 	granted.Finish(attempt.response.Receipt)

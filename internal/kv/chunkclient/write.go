@@ -1,4 +1,4 @@
-package kvclient
+package chunkclient
 
 import (
 	"cmp"
@@ -7,22 +7,24 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // Flow control for followers. A replicated write needs only a majority, so the copy
 // to the last replica may outlive it. Such copies share maxOverdueBytes. Beyond
 // that the writer waits, which keeps a healthy replica close. A replica that
-// makes it wait for followerTimeout is left to backfill for slowPeriod.
+// makes it wait for followerTimeout is left to backfill while it counts as slow.
 const (
 	maxOverdueBytes = 32 << 20
 	followerTimeout = 500 * time.Millisecond
-	slowPeriod      = 5 * time.Second
 )
 
 const (
 	// checkInterval is the period in which a write examines its members.
 	checkInterval = 50 * time.Millisecond
+	// routeCheckInterval is the least time between two examinations of the route by one slow transfer.
+	routeCheckInterval = 250 * time.Millisecond
 	// maxRouteCheckInterval limits the doubling interval in which a write that lacks only acknowledgements refreshes its route.
 	maxRouteCheckInterval = 4 * time.Second
 )
@@ -39,9 +41,8 @@ type payloadWrite struct {
 	// parts holds the fragments, or only the payload.
 	parts []*buffer.Buffer
 	// sequence orders the credits of the parts among those of the client's other writes.
-	sequence     uint64
-	isBackground bool
-	transfers    map[recipient]*transfer
+	sequence  uint64
+	transfers map[recipient]*transfer
 	// progress is signaled when a transfer has got its credit or has finished.
 	progress chan struct{}
 
@@ -53,23 +54,22 @@ type payloadWrite struct {
 	codedProgress
 }
 
-type isBackgroundKey struct{}
-
-// WithBackgroundPriority makes the payloads that are written with the returned context yield to those of clients.
-func WithBackgroundPriority(ctx context.Context) context.Context {
-	return context.WithValue(ctx, isBackgroundKey{}, true)
+// CommitPayload applies operation, which must be an idempotent put, with data as its payload.
+// It sends data to every replica directly, and borrows it. It returns once a majority has synced both.
+func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
+	return c.writePayload(ctx, operation, wire.NewPayloadReference(data.Bytes()), []*buffer.Buffer{data})
 }
 
 func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, reference *wire.PayloadReference, parts []*buffer.Buffer) error {
 	if operation.GetPut() == nil {
-		return fmt.Errorf("%w: a payload needs a put operation", ErrInvalidRequest)
+		return fmt.Errorf("%w: a payload needs a put operation", kvclient.ErrInvalidRequest)
 	}
 	if err := reference.Validate(); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return fmt.Errorf("%w: %w", kvclient.ErrInvalidRequest, err)
 	}
 	operation.GetPut().Payload = reference
 	w := &payloadWrite{
-		client: c, operation: operation, reference: reference, parts: parts, sequence: c.credits.NewSequence(), isBackground: ctx.Value(isBackgroundKey{}) != nil,
+		client: c, operation: operation, reference: reference, parts: parts, sequence: c.credits.NewSequence(),
 		transfers: map[recipient]*transfer{}, progress: make(chan struct{}, 1), startTime: time.Now(),
 	}
 	err := w.collectAcknowledgements(ctx)
@@ -86,12 +86,12 @@ func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, re
 // collectAcknowledgements returns nil once the key is committed and a write quorum has acknowledged one generation.
 func (w *payloadWrite) collectAcknowledgements(ctx context.Context) error {
 	c, group := w.client, w.operation.Group
-	ctx, cancel := c.withTransferTimeout(ctx, c.timeout)
+	ctx, cancel := c.withTransferTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for refreshTime := w.startTime.Add(routeCheckInterval); ; {
-		route, err := c.findRoute(ctx, group)
+		route, err := c.router.FindRoute(ctx, group)
 		if err != nil {
 			return err
 		}
@@ -107,10 +107,10 @@ func (w *payloadWrite) collectAcknowledgements(ctx context.Context) error {
 		case now := <-ticker.C:
 			if now.After(refreshTime) && !w.isQueued(route.Range) {
 				refreshTime = now.Add(min(now.Sub(w.startTime), maxRouteCheckInterval))
-				c.refreshRouteInBackground(group)
+				c.router.RefreshRouteInBackground(group)
 			}
 		case <-ctx.Done():
-			return cmp.Or(w.waitForKey(), fmt.Errorf("%w: %w; too few replicas of group %#x stored the payload: %q", ErrUnavailable, ctx.Err(), group, w.listFailures()))
+			return cmp.Or(w.waitForKey(), fmt.Errorf("%w: %w; too few replicas of group %#x stored the payload: %q", kvclient.ErrUnavailable, ctx.Err(), group, w.listFailures()))
 		}
 	}
 }
@@ -136,7 +136,7 @@ func (w *payloadWrite) advanceWrite(ctx context.Context, route *wire.Route) (isD
 	}
 	if w.keyResult == nil && !w.isQueued(descriptor) {
 		w.keyResult, w.keyTime = make(chan error, 1), time.Now()
-		w.client.startBackground(func() { w.keyResult <- w.commitKey(ctx) })
+		w.client.router.StartBackground(func() { w.keyResult <- w.commitKey(ctx) })
 	}
 	for _, member := range descriptor.Replicas {
 		if member.IsRecipient() && !isAcknowledged(member) {
@@ -149,7 +149,7 @@ func (w *payloadWrite) advanceWrite(ctx context.Context, route *wire.Route) (isD
 // isQueued reports whether the write cannot complete without a credit for which it waits at a saturated member.
 func (w *payloadWrite) isQueued(descriptor *wire.RangeDescriptor) bool {
 	isAdmitted := func(member *wire.ReplicaDescriptor) bool {
-		return w.findTransfer(member).hasCredit() || !w.client.GetPressure(member.NodeId).IsSaturated()
+		return w.findTransfer(member).hasCredit() || !w.client.kv.GetPressure(member.NodeId).IsSaturated()
 	}
 	return !descriptor.HasWriteQuorum(isAdmitted) && descriptor.HasWriteQuorum(func(*wire.ReplicaDescriptor) bool { return true })
 }
@@ -166,23 +166,23 @@ func (w *payloadWrite) commitKey(ctx context.Context) error {
 	transaction := &wire.Transaction{AnchorGroup: w.operation.Group, Operations: []*wire.Operation{w.operation}}
 	c, failureCount := w.client, 0
 	var rangeID uint64
-	response, _, err := c.executeCall(ctx, rangeCall{
-		request:       newTransactionRequest(transaction),
-		beforeAttempt: func(route *wire.Route, _ uint64) { rangeID = route.Range.RangeId },
-		afterFailure: func(*wire.RangeError, error) {
-			if failureCount++; failureCount >= immediateAttemptCount {
-				c.coding.leaderless.markRange(rangeID, c.timeout)
+	response, _, err := c.router.ExecuteCall(ctx, kvclient.Call{
+		Request:       &wire.RangeRequest{Group: transaction.AnchorGroup, Body: &wire.RangeRequest_Transaction{Transaction: transaction}},
+		BeforeAttempt: func(route *wire.Route, _ uint64) { rangeID = route.Range.RangeId },
+		AfterFailure: func(*wire.RangeError, error) {
+			if failureCount++; failureCount >= leaderlessFailureCount {
+				c.leaderless.markRange(rangeID, c.kv.GetTimeout())
 			}
 		},
 	})
 	if err != nil {
-		if failureCount >= immediateAttemptCount {
-			c.coding.leaderless.markRange(rangeID, leaderlessMemory)
+		if failureCount >= leaderlessFailureCount {
+			c.leaderless.markRange(rangeID, leaderlessMemory)
 		}
 		return err
 	}
-	c.coding.leaderless.expiries.Delete(rangeID)
-	return getOutcomeError(response.Outcome)
+	c.leaderless.expiries.Delete(rangeID)
+	return kvclient.GetOutcomeError(response.Outcome)
 }
 
 // findTransfer returns nil before the first call to member.
@@ -193,8 +193,8 @@ func (w *payloadWrite) findTransfer(member *wire.ReplicaDescriptor) *transfer {
 func (w *payloadWrite) checkSpace(descriptor *wire.RangeDescriptor) error {
 	for _, member := range descriptor.Replicas {
 		if w.findTransfer(member).hasStatus(wire.StorePayloadResponse_NO_SPACE) {
-			w.client.coding.fullTimes.Store(member.NodeId, time.Now())
-			return fmt.Errorf("%w: the disk of node %016x is full", ErrNoSpace, member.NodeId)
+			w.client.fullTimes.Store(member.NodeId, time.Now())
+			return fmt.Errorf("%w: the disk of node %016x is full", kvclient.ErrNoSpace, member.NodeId)
 		}
 	}
 	return nil
@@ -222,19 +222,19 @@ func (c *Client) finishTransfer(transfer *transfer, nodeID uint64, length int64)
 		return
 	}
 	if c.overdueBytes.TryAcquire(length) {
-		c.startBackground(func() {
+		c.router.StartBackground(func() {
 			<-transfer.finished
 			c.overdueBytes.Release(length)
 		})
 		return
 	}
 	defer transfer.cancel()
-	if c.isSlow(nodeID) {
+	if c.router.IsSlow(nodeID) {
 		return
 	}
 	select {
 	case <-transfer.finished:
 	case <-time.After(followerTimeout):
-		c.markSlow(nodeID)
+		c.router.MarkSlow(nodeID)
 	}
 }

@@ -1,4 +1,4 @@
-package kvclient
+package chunkclient
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -38,13 +39,13 @@ func WithoutDamageRetries(ctx context.Context) context.Context {
 // readCodedBytes asks the members that have the bytes if their payload has the expected bounds.
 func (c *Client) readCodedBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
 	if offset < 0 || length <= 0 || length > wire.MaxPayloadSize {
-		return nil, fmt.Errorf("%w: cannot read %d bytes at offset %d", ErrInvalidRequest, length, offset)
+		return nil, fmt.Errorf("%w: cannot read %d bytes at offset %d", kvclient.ErrInvalidRequest, length, offset)
 	}
-	route, err := c.findRoute(ctx, group)
+	route, err := c.router.FindRoute(ctx, group)
 	if err != nil {
 		return nil, err
 	}
-	bounds := c.coding.layouts.guessBounds(group, prefix, offset)
+	bounds := c.layouts.guessBounds(group, prefix, offset)
 	guess, start := &wire.PayloadReference{Length: bounds.length, Code: route.Range.Code}, bounds.offset
 	intervals := payloadclient.SplitInterval(guess, int(offset-start), length)
 	if !bounds.containsOffset(offset + int64(length) - 1) {
@@ -72,23 +73,23 @@ func (c *Client) readCodedBytes(ctx context.Context, group uint64, prefix []byte
 
 // readFromOwner asks the node whose fragment probably holds all the bytes of request.
 func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, nodeID uint64) (*buffer.Buffer, error) {
-	debt := &c.coding.decodeDebt
+	debt := &c.decodeDebt
 	if debt.Load() > 0 {
 		debt.Add(-1)
 	}
 	attemptContext, cancel := context.WithCancel(ctx)
 	startTime := time.Now()
 	timer := time.AfterFunc(earlyDecodeDelay, func() {
-		addsLoad := c.rpc.HasSlowLink() || c.isQueuedEverywhere(c.routes.Find(request.Group).GetRange(), nodeID)
+		addsLoad := c.router.RPC.HasSlowLink() || c.isQueuedEverywhere(c.router.Routes.Find(request.Group).GetRange(), nodeID)
 		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod && !addsLoad {
 			debt.Add(earlyDecodePeriod)
 		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) && c.waitUntilHedgeHelps(attemptContext, request.Group, nodeID, startTime) {
-			c.coding.lateNodes.recordFault(nodeID)
-			c.markSlow(nodeID) // Requests for keys then avoid it too.
+			c.lateNodes.recordFault(nodeID)
+			c.router.MarkSlow(nodeID) // Requests for keys then avoid it too.
 		}
 		cancel()
 	})
-	response, data, err := c.sendAttempt(attemptContext, nodeID, request)
+	response, data, err := c.router.SendAttempt(attemptContext, nodeID, request)
 	timer.Stop()
 	cancel()
 	if len(data.Bytes()) == int(request.GetReadBytes().Length) {
@@ -96,7 +97,7 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 	}
 	data.Release()
 	if response.GetError().GetCode() == wire.RangeError_MISROUTED {
-		c.refreshRouteInBackground(request.Group)
+		c.router.RefreshRouteInBackground(request.Group)
 	}
 	if err == nil {
 		nodeID = 0
@@ -111,28 +112,28 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 	var damageErr error
 	var conclusiveCount int
 	defer func() {
-		if damageErr != nil && errors.Is(err, ErrUnavailable) {
-			err = fmt.Errorf("group %#x: %w: %w: %w", request.Group, ErrUnavailable, ErrBytesDamaged, damageErr)
+		if damageErr != nil && errors.Is(err, kvclient.ErrUnavailable) {
+			err = fmt.Errorf("group %#x: %w: %w: %w", request.Group, kvclient.ErrUnavailable, ErrBytesDamaged, damageErr)
 		}
 	}()
-	for retry := (retryState{}); ; parts, failedNodeID = nil, 0 {
-		if err := retry.wait(ctx); err != nil {
+	for retry := c.router.NewRetry(); ; parts, failedNodeID = nil, 0 {
+		if err := retry.Wait(ctx); err != nil {
 			return nil, fmt.Errorf("group %#x: %w", request.Group, err)
 		}
-		if c.observeAttempt(&retry); parts == nil {
+		if parts == nil {
 			// A follower may still have a key whose fragments the others have freed, so a repetition asks the leader.
-			response, _, err := c.executeCall(ctx, rangeCall{request: request, acceptsFollower: retry.attemptCount == 1, avoidedNodeID: failedNodeID})
+			response, _, err := c.router.ExecuteCall(ctx, kvclient.Call{Request: request, AcceptsFollower: retry.GetAttemptCount() == 1, AvoidedNodeID: failedNodeID})
 			if err != nil {
 				return nil, err
 			}
 			parts = response.PayloadSlices
 		}
-		route, err := c.findRoute(ctx, request.Group)
+		route, err := c.router.FindRoute(ctx, request.Group)
 		if err != nil {
 			return nil, err
 		}
 		members := slices.DeleteFunc(slices.Concat(route.Range.Replicas, route.Range.FormerReplicas), func(member *wire.ReplicaDescriptor) bool {
-			return member.NodeId == failedNodeID || retry.attemptCount == 1 && !c.isResponsive(member)
+			return member.NodeId == failedNodeID || retry.GetAttemptCount() == 1 && !c.isResponsive(member)
 		})
 		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		data, err := payloadclient.JoinSlices(parts, func(part *wire.PayloadSlice) (*buffer.Buffer, error) { return c.restoreSlice(ctx, members, part) })
@@ -141,25 +142,25 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 			err = fmt.Errorf("the slices of the response do not have %d bytes", length)
 		}
 		if err == nil {
-			c.coding.layouts.recordSlices(request.Group, request.GetReadBytes(), parts)
+			c.layouts.recordSlices(request.Group, request.GetReadBytes(), parts)
 			return data, nil
 		}
 		hasMajorityResponded, haveAllResponded := c.assessVoterResponses(route.Range, err)
-		if retry.attemptCount > 1 && ctx.Err() == nil {
+		if retry.GetAttemptCount() > 1 && ctx.Err() == nil {
 			damageErr = nil
 			if hasMajorityResponded {
 				damageErr = err
 			}
 		}
-		refreshErr := c.refreshRoute(ctx, request.Group)
-		retry.record(refreshErr)
-		retry.record(err)
-		isRouteCurrent := refreshErr == nil && c.routes.Find(request.Group).GetRange().GetGeneration() == route.Range.Generation
+		refreshErr := c.router.RefreshRoute(ctx, request.Group)
+		retry.RecordError(refreshErr)
+		retry.RecordError(err)
+		isRouteCurrent := refreshErr == nil && c.router.Routes.Find(request.Group).GetRange().GetGeneration() == route.Range.Generation
 		if conclusiveCount++; damageErr == nil || !haveAllResponded || !isRouteCurrent {
 			conclusiveCount = 0
 		}
 		if conclusiveCount == conclusiveAttemptCount && ctx.Value(skipsDamageRetriesKey{}) != nil {
-			return nil, ErrUnavailable
+			return nil, kvclient.ErrUnavailable
 		}
 	}
 }
@@ -171,7 +172,7 @@ func (c *Client) assessVoterResponses(descriptor *wire.RangeDescriptor, restoreE
 		unreachableAddresses = notRestorable.UnreachableAddresses
 	}
 	hasResponded := func(member *wire.ReplicaDescriptor) bool {
-		address, isKnown := c.getAddress(member.NodeId)
+		address, isKnown := c.router.GetAddress(member.NodeId)
 		return isKnown && !slices.Contains(unreachableAddresses, address)
 	}
 	isSilentVoter := func(member *wire.ReplicaDescriptor) bool {
@@ -187,13 +188,13 @@ func (c *Client) restoreSlice(ctx context.Context, members []*wire.ReplicaDescri
 	}
 	sources := c.listSources(members, reference)
 	return payloadclient.JoinSlices(payloadclient.SplitInterval(reference, int(part.Offset), int(part.Length)), func(interval payloadclient.Interval) (*buffer.Buffer, error) {
-		return payloadclient.Restore(ctx, c.rpc, reference, sources, interval)
+		return payloadclient.Restore(ctx, c.router.RPC, reference, sources, interval)
 	})
 }
 
 func (c *Client) listSources(members []*wire.ReplicaDescriptor, reference *wire.PayloadReference) (sources []payloadclient.Source) {
 	for _, member := range members {
-		if address, isKnown := c.getAddress(member.NodeId); isKnown {
+		if address, isKnown := c.router.GetAddress(member.NodeId); isKnown {
 			sources = append(sources, payloadclient.Source{Address: address, Index: reference.GetFragmentIndex(member.Slot)})
 		}
 	}

@@ -1,4 +1,4 @@
-package kvclient
+package chunkclient
 
 import (
 	"sync"
@@ -9,6 +9,9 @@ import (
 
 // leaderlessMemory is how long a range counts as leaderless after the last write has stopped waiting for it.
 const leaderlessMemory = 3 * time.Second
+
+// leaderlessFailureCount failed attempts of one key exceed what a stale route and a stale leader explain.
+const leaderlessFailureCount = 3
 
 // leaderlessRanges holds the ranges at which the keys of payloads keep failing. A cached route cannot
 // show that, because it keeps its last known leader. The zero value is empty.

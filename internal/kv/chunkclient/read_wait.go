@@ -1,4 +1,4 @@
-package kvclient
+package chunkclient
 
 import (
 	"context"
@@ -10,14 +10,14 @@ import (
 
 // probePressure updates the result of GetPressure in the background.
 func (c *Client) probePressure(nodeID uint64) {
-	if address, isKnown := c.getAddress(nodeID); isKnown {
-		c.startBackground(func() { c.credits.ProbePressure(c.lifetime, c.rpc, address) })
+	if address, isKnown := c.router.GetAddress(nodeID); isKnown {
+		c.router.StartBackground(func() { c.router.Pressures.ProbePressure(c.router.Lifetime, c.router.RPC, address) })
 	}
 }
 
 // probeMembers lets a later waitUntilHedgeHelps decide without a round trip.
 func (c *Client) probeMembers(group uint64) {
-	for _, member := range c.routes.Find(group).GetRange().GetReplicas() {
+	for _, member := range c.router.Routes.Find(group).GetRange().GetReplicas() {
 		c.probePressure(member.NodeId)
 	}
 }
@@ -26,10 +26,10 @@ func (c *Client) probeMembers(group uint64) {
 // since startTime, and false if ctx ends. A hedge only adds load to a saturated link of the client, or to saturated members.
 func (c *Client) waitUntilHedgeHelps(ctx context.Context, group, nodeID uint64, startTime time.Time) bool {
 	for {
-		if c.isQueuedEverywhere(c.routes.Find(group).GetRange(), nodeID) {
+		if c.isQueuedEverywhere(c.router.Routes.Find(group).GetRange(), nodeID) {
 			c.recordTransfer(startTime)
 			c.probeMembers(group)
-		} else if !c.isDelayedByOwnLink(nodeID) {
+		} else if !c.router.IsDelayedByOwnLink(nodeID) {
 			return ctx.Err() == nil
 		}
 		if !clock.Sleep(ctx, routeCheckInterval) {
@@ -40,12 +40,12 @@ func (c *Client) waitUntilHedgeHelps(ctx context.Context, group, nodeID uint64, 
 
 // isQueuedEverywhere reports whether nodeID has a queue that advances, and too few members without a queue could replace it.
 func (c *Client) isQueuedEverywhere(descriptor *wire.RangeDescriptor, nodeID uint64) bool {
-	if pressure := c.GetPressure(nodeID); !pressure.IsSaturated() || pressure.IsStalled || !c.isReachable(nodeID) {
+	if pressure := c.kv.GetPressure(nodeID); !pressure.IsSaturated() || pressure.IsStalled || !c.isReachable(nodeID) {
 		return false
 	}
 	idleCount := 0
 	for _, member := range descriptor.GetReplicas() {
-		if member.Role != wire.ReplicaDescriptor_LEARNER && c.GetPressure(member.NodeId) == nil && c.isReachable(member.NodeId) {
+		if member.Role != wire.ReplicaDescriptor_LEARNER && c.kv.GetPressure(member.NodeId) == nil && c.isReachable(member.NodeId) {
 			idleCount++
 		}
 	}

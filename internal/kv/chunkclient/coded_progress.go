@@ -1,4 +1,4 @@
-package kvclient
+package chunkclient
 
 import (
 	"fmt"
@@ -64,7 +64,7 @@ func (w *payloadWrite) checkCodedProgress(route *wire.Route) error {
 	if !descriptor.AcceptsPayload(w.operation.Group, w.reference) || !descriptor.HasWriteQuorum(func(*wire.ReplicaDescriptor) bool { return true }) {
 		return fmt.Errorf("range %016x is sealed or lacks a member", descriptor.RangeId)
 	}
-	if !w.client.coding.leaderless.hasLeader(route) && w.keyResult != nil && !w.isKeyCommitted && time.Since(w.keyTime) >= leaderlessTimeout {
+	if !w.client.leaderless.hasLeader(route) && w.keyResult != nil && !w.isKeyCommitted && time.Since(w.keyTime) >= leaderlessTimeout {
 		return fmt.Errorf("range %016x has had no leader for %v", descriptor.RangeId, leaderlessTimeout)
 	}
 	var pendingMembers []*wire.ReplicaDescriptor
@@ -102,11 +102,11 @@ func (w *payloadWrite) checkFailures(pendingMembers []*wire.ReplicaDescriptor) e
 			w.firstFailureTime = now
 		}
 		switch w.lastFailureTime = now; {
-		case now.Sub(w.firstFailureTime) < min(c.GetPressure(member.NodeId).GetQueueDelay(), maxFailureDelay):
+		case now.Sub(w.firstFailureTime) < min(c.kv.GetPressure(member.NodeId).GetQueueDelay(), maxFailureDelay):
 		case !isReachable:
 			return fmt.Errorf("node %016x is unreachable", member.NodeId)
 		default:
-			c.coding.failingNodes.recordFault(member.NodeId)
+			c.failingNodes.recordFault(member.NodeId)
 			return transfer.err
 		}
 	}
@@ -118,17 +118,16 @@ func (w *payloadWrite) checkLateMembers(pendingMembers []*wire.ReplicaDescriptor
 	c := w.client
 	hedgeDelay := max(minHedgeDelay, 2*w.majorityTime.Sub(w.startTime))
 	for _, member := range pendingMembers {
-		transfer, pressure := w.findTransfer(member), c.GetPressure(member.NodeId)
+		transfer, pressure := w.findTransfer(member), c.kv.GetPressure(member.NodeId)
 		switch {
 		case transfer.isFinished():
 		case pressure.GetIsStalled():
 			return fmt.Errorf("the disk of node %016x has stalled", member.NodeId)
 		case pressure.IsSaturated() && !transfer.hasCredit(): // The responses about its credit report on the node.
-		case time.Since(w.majorityTime) >= hedgeDelay && !pressure.IsSaturated() && c.coding.hedges.takeBytes(int64(w.reference.Length)):
+		case time.Since(w.majorityTime) >= hedgeDelay && !pressure.IsSaturated() && c.hedges.takeBytes(int64(w.reference.Length)):
 			return fmt.Errorf("node %016x is more than %v late", member.NodeId, hedgeDelay)
 		default:
-			address, _ := c.getAddress(member.NodeId)
-			c.startBackground(func() { c.credits.ProbePressure(c.lifetime, c.rpc, address) })
+			c.probePressure(member.NodeId)
 		}
 	}
 	return nil

@@ -1,0 +1,48 @@
+package chunkclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+)
+
+// recordTransfer records the success of a transfer that began at startTime.
+func (c *Client) recordTransfer(startTime time.Time) {
+	c.progress.RecordTransfer(startTime, c.kv.GetTimeout())
+}
+
+// getNodeProgress returns the record of the reads that nodeID has answered with their bytes.
+func (c *Client) getNodeProgress(nodeID uint64) *clock.TransferProgress {
+	progress, _ := c.nodeProgress.LoadOrStore(nodeID, &clock.TransferProgress{})
+	return progress.(*clock.TransferProgress)
+}
+
+// GetLastTransferTime returns when the client last finished sending or receiving a payload, or received part of one slowly.
+func (c *Client) GetLastTransferTime() time.Time {
+	return getLaterTime(c.progress.GetLastEndTime(), c.router.RPC.GetLastProgressTime())
+}
+
+func getLaterTime(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
+
+// withTransferTimeout returns a context for a transfer that begins now. Its timeout restarts whenever an earlier
+// transfer ends. Later ones do not count, so a stuck transfer fails on a busy client too.
+func (c *Client) withTransferTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	startTime := time.Now()
+	return clock.WithSlidingTimeout(ctx, timeout, func() time.Time { return c.progress.GetLastEarlierEndTime(startTime).Add(timeout) })
+}
+
+// withReadTimeout is withTransferTimeout for a read, whose timeout also restarts while bytes arrive for its first requests.
+func (c *Client) withReadTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	startTime := time.Now()
+	ctx, progress := rpc.WithProgress(ctx)
+	return clock.WithSlidingTimeout(ctx, c.kv.GetTimeout(), func() time.Time {
+		return getLaterTime(c.progress.GetLastEarlierEndTime(startTime), progress.GetLastTime()).Add(c.kv.GetTimeout())
+	})
+}
