@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,7 +14,7 @@ const (
 	overloadFactor = 10
 	// minUsefulRatePercent is the least useful rate under overload, relative to the peak.
 	minUsefulRatePercent = 80
-	// A load is above the sustainable one if half of it reaches saturationPercent of its rate.
+	// A load saturates the cluster if it reaches saturationPercent of the peak rate.
 	saturationPercent = 90
 	// maxSustainableLoad ends a search on a machine where the node limits saturate nothing.
 	maxSustainableLoad = 32
@@ -26,6 +27,7 @@ const (
 // overloadWorkloads is one unit of load: each runs one round after another, with no interval.
 var overloadWorkloads = []workloadSchedule{
 	{name: "small-file", execute: fileWorkload{maxBlockLength: 2 * kibibyte, maxPause: 100 * time.Millisecond}.execute},
+	{name: "stream", execute: executeStream},
 	{name: "small-handoff", execute: handoffWorkload{minLength: 64, maxLength: 256 * kibibyte}.execute},
 	{name: "large-handoff", execute: handoffWorkload{minLength: mebibyte, maxLength: 48 * mebibyte}.execute},
 }
@@ -61,18 +63,22 @@ func (g *loadGenerator) measureRate(phase string, wait func()) float64 {
 	return rate
 }
 
-// findSustainableLoad doubles the load until the rate stops growing.
+// findSustainableLoad returns the least load that reaches saturationPercent of the peak rate. It doubles
+// the load until two further steps confirm that, because the rate of a single step is noisy.
 func (g *loadGenerator) findSustainableLoad() (unitCount int, peakRate float64, err error) {
-	for load := 1; load <= 2*maxSustainableLoad; load *= 2 {
+	const confirmingFactor = 4
+	var rates []float64
+	for load := 1; load <= confirmingFactor*maxSustainableLoad; load *= 2 {
 		g.raiseLoad(load)
 		sleep(g.run.load, stepWarmUp)
-		rate := g.measureRate("search", func() { sleep(g.run.load, stepDuration) })
-		if load > 1 && 100*peakRate >= saturationPercent*rate {
-			return load / 2, max(peakRate, rate), context.Cause(g.run.load)
+		rates = append(rates, g.measureRate("search", func() { sleep(g.run.load, stepDuration) }))
+		peakRate = slices.Max(rates)
+		unitCount = 1 << slices.IndexFunc(rates, func(rate float64) bool { return 100*rate >= saturationPercent*peakRate })
+		if load >= confirmingFactor*unitCount {
+			return unitCount, peakRate, context.Cause(g.run.load)
 		}
-		peakRate = rate
 	}
-	return 0, 0, fmt.Errorf("%d units of load do not saturate the cluster", 2*maxSustainableLoad)
+	return 0, 0, fmt.Errorf("%d units of load do not saturate the cluster", maxSustainableLoad)
 }
 
 // applyOverload limits the nodes and offers overloadFactor times the sustainable
