@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 var errOutdated = errors.New("the cache is outdated")
@@ -139,6 +140,16 @@ func TestFIFOWithoutWriterPassesClosedGate(t *testing.T) {
 		return err
 	})))
 	require.Zero(t, m.eventCount.Load())
+}
+
+func TestHolderOfWriteLeasePassesClosedGate(t *testing.T) {
+	m := startGatedMount(t, t.TempDir(), false)
+	descriptor := openNode(t, m.mountPoint, fileNodeID)
+	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_WRLCK)
+	require.NoError(t, err)
+	m.expireCaches()
+	m.isExpired.Store(false)
+	knownbug.ExpectFailure(t, "T91", func() error { return readFile(descriptor) })
 }
 
 func TestMachineCanHaveThreeHundredGates(t *testing.T) {
