@@ -271,6 +271,20 @@ linters:
           files: ["**/internal/fs/mount/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv, desc: the mount only translates requests for package fs }
+        mount-level-1:
+          files: ["**/internal/fs/mount/fusedev/**", "**/internal/fs/mount/caller/**", "**/internal/fs/mount/readgate/**", "**/internal/fs/mount/pagereads/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/transfer, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/mapping, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/sizecache, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/dentry, desc: it is at a higher level }
+        mount-level-2:
+          files: ["**/internal/fs/mount/transfer/**", "**/internal/fs/mount/mapping/**", "**/internal/fs/mount/sizecache/**", "**/internal/fs/mount/dentry/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/transfer, desc: each of these packages owns its state }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/mapping, desc: each of these packages owns its state }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/sizecache, desc: each of these packages owns its state }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/dentry, desc: each of these packages owns its state }
         soak:
           list-mode: lax
           files: ["**/internal/verify/soak/**", "**/internal/verify/workload/**", "**/internal/verify/clusterdriver/**", "!$test"]
