@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/backoff"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -117,6 +118,7 @@ func (w *Writer) sendQueued() {
 // fails with ErrLogFenced, ErrLogUnavailable or the error of ctx.
 func (w *Writer) Wait(ctx context.Context, sequence uint64) error {
 	var timer *time.Timer
+	var endQueueWait func()
 	for stallDuration := time.Duration(0); ; {
 		changed, err := w.checkSequence(sequence, stallDuration)
 		if changed == nil {
@@ -132,7 +134,11 @@ func (w *Writer) Wait(ctx context.Context, sequence uint64) error {
 		case <-changed:
 			stallDuration = 0
 		case <-timer.C:
-			stallDuration += logQuorumTimeout
+			if stallDuration += logQuorumTimeout; endQueueWait == nil {
+				// checkSequence ends this wait unless the queues of a quorum advance.
+				endQueueWait = clock.BeginQueueWait(ctx, time.Now)
+				defer endQueueWait()
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
