@@ -21,7 +21,7 @@ const (
 	// bufferBytes limits the records of all holders of a client. Above
 	// pressureBytes, the holders that have more than the mean checkpoint early.
 	bufferBytes   = wire.MaxClientRecordBytes
-	pressureBytes = bufferBytes * 3 / 4
+	pressureBytes = bufferBytes * 7 / 8
 	// A wait tests for an outage after outageDelay, and then in each outageCheckInterval.
 	outageDelay         = time.Second
 	outageCheckInterval = 100 * time.Millisecond
