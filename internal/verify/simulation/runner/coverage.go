@@ -12,8 +12,8 @@ const minCoverageSeedCount = 40
 // requiredEvents are the steps of write delegations and of erasure coding.
 // A change of policy could disable one without failing a seed.
 var requiredEvents = []string{
-	"grants", "records", "checkpoints", "returns", "revocations",
-	"coded", "fallback", "recoded", "reconstructions", "moves",
+	"grants", "records", "checkpoints", "returns", "revocations", "logchanges",
+	"coded", "fallback", "recoded", "reconstructions", "moves", "relocated",
 }
 
 var counterPattern = regexp.MustCompile(` ([a-z]+)=([0-9]{1,18})\b`)
