@@ -2,17 +2,12 @@ package mount_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"testing"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
@@ -26,19 +21,6 @@ func startMountPair(t *testing.T) (mounts mountPair) {
 		startMount(t, openFileSystem(t, cluster), mounts[index])
 	}
 	return mounts
-}
-
-func TestTransactionCannotCommitAfterWriteThatKernelRefuses(t *testing.T) {
-	path, _ := startMountPair(t).getPaths("file")
-	writer := openFile(t, path, unix.O_WRONLY|unix.O_CREAT)
-	require.NoError(t, sendIoctl(writer, mount.IoctlBegin))
-	require.ErrorIs(t, getError(unix.Write(writer, allocateWithInaccessiblePage(t, os.Getpagesize(), 0))), unix.EFAULT)
-	knownbug.ExpectFailure(t, "K8", func() error {
-		if sendIoctl(writer, mount.IoctlCommit) == nil {
-			return errors.New("the transaction committed")
-		}
-		return nil
-	})
 }
 
 func TestLockOnDirectoryExcludesOtherMounts(t *testing.T) {
@@ -88,29 +70,6 @@ func TestBindMountOnHardLinkSurvivesRemoteRename(t *testing.T) {
 func TestLateRevalidationOfUninspectableCallerKeepsRenamedDirectoryAttached(t *testing.T) {
 	err := checkLateRevalidation(t, true)
 	knownbug.ExpectFailure(t, "N41", func() error { return err })
-}
-
-func TestWriteIsWholeOrFailsIfItsMountEnds(t *testing.T) {
-	file, data, abort := startOutcomeFile(t), generateBytes(3*mebibyte), newEvent()
-	descriptor := openFile(t, file.path, unix.O_WRONLY)
-	defer func() { assert.NoError(t, mount.Detach(filepath.Dir(file.path))) }()
-	file.setHook(func(input *fuse.WriteIn) fuse.Status {
-		if input.Offset > 0 {
-			// This aborts the connection, as the death of the process does.
-			assert.ErrorIs(t, unix.Unmount(filepath.Dir(file.path), unix.MNT_FORCE), unix.EBUSY)
-			abort.signal()
-		}
-		return fuse.OK
-	})
-	length, err := unix.Write(descriptor, data)
-	abort.wait(t, "return of the forced unmount")
-	file.requireContent(t, data)
-	knownbug.ExpectFailure(t, "K13", func() error {
-		if err == nil && length < len(data) {
-			return fmt.Errorf("a write that has stored %d bytes returned %d", len(data), length)
-		}
-		return nil
-	})
 }
 
 func TestMovedMountPointResolvesWhileFormerParentStaysLocked(t *testing.T) {

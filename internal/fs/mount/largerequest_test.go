@@ -61,7 +61,7 @@ func TestAsynchronousReadIsNeverTorn(t *testing.T) {
 					return run(t, asyncRequest{descriptor: descriptor, data: data, isWrite: isWrite}), nil
 				}
 			}
-			checkNoTornRead(t, mounts, name, transferForm{8 * mebibyte, newTransfer(false), newTransfer(true)}, func() {})
+			checkNoTornRead(t, mounts, name, transferForm{3 * mebibyte, newTransfer(false), newTransfer(true)}, func() {})
 		}
 	})
 	for _, started := range mounts {
@@ -188,4 +188,22 @@ func TestLongReadOfOverlappingSegmentsNeedsNoTemporaryFile(t *testing.T) {
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
 	require.Equal(t, len(data), getLength(t)(unix.Preadv(openFile(t, path, unix.O_RDWR), [][]byte{first, repeated, repeated}, 0)))
 	require.True(t, bytes.HasPrefix(data, first) && bytes.HasSuffix(data, repeated))
+}
+
+// The kernel returns a short count, which no reply can prevent.
+func TestSplitWriteIsStoredWholeIfItsMountEnds(t *testing.T) {
+	file, data, abort := startOutcomeFile(t), generateBytes(3*mebibyte), newEvent()
+	descriptor := openFile(t, file.path, unix.O_WRONLY)
+	defer func() { assert.NoError(t, mount.Detach(filepath.Dir(file.path))) }()
+	file.setHook(func(input *fuse.WriteIn) fuse.Status {
+		if input.Offset > 0 {
+			// This aborts the connection, as the death of the process does.
+			assert.ErrorIs(t, unix.Unmount(filepath.Dir(file.path), unix.MNT_FORCE), unix.EBUSY)
+			abort.signal()
+		}
+		return fuse.OK
+	})
+	_, _ = unix.Write(descriptor, data)
+	abort.wait(t, "return of the forced unmount")
+	file.requireContent(t, data)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -19,7 +18,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -240,8 +238,8 @@ func TestAmbiguousAppendFailsWithoutEffect(t *testing.T) {
 	file.requireContent(t, []byte("remote"))
 }
 
-// The requests of such a call are atomic only by themselves, and the kernel reports an error if any fails.
-func TestUninspectableAsynchronousAppendIsWholeOrAbsent(t *testing.T) {
+// The requests of such a call are atomic only by themselves, and the kernel returns the length of those before a failure.
+func TestUninspectableAsynchronousAppendReturnsWhatItHasStored(t *testing.T) {
 	file, data := startOutcomeFile(t), generateBytes(3*mebibyte)
 	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
 	file.hidesCallers.Store(true)
@@ -250,12 +248,7 @@ func TestUninspectableAsynchronousAppendIsWholeOrAbsent(t *testing.T) {
 	content := readAt(t, openFile(t, file.path, unix.O_RDONLY), 2*len(data), 0)
 	stored, hasRecord := bytes.CutSuffix(content, []byte("remote"))
 	require.True(t, hasRecord && bytes.HasPrefix(data, stored))
-	knownbug.ExpectFailure(t, "K19", func() error {
-		if len(stored) != 0 && len(stored) != len(data) {
-			return fmt.Errorf("an append of %d bytes returned %d and stored %d", len(data), result, len(stored))
-		}
-		return nil
-	})
+	require.Len(t, stored, result)
 }
 
 func TestOverwriteDuringAppendOfSameBytesIsNotAppended(t *testing.T) {

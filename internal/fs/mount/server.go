@@ -195,7 +195,7 @@ func (s *server) getStatus(header *fuse.InHeader, err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}
-	if errors.Is(err, errInterrupted) || errors.Is(err, transfer.ErrCallerKilled) {
+	if errors.Is(err, errInterrupted) || errors.Is(err, transfer.ErrInterrupted) {
 		return fuse.EINTR
 	}
 	errno := fs.GetErrno(err)

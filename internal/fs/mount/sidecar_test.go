@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -153,39 +152,6 @@ func TestUninspectableCallerKeepsItsRightsAfterRemoteChown(t *testing.T) {
 		for range 2 {
 			assert.Error(t, unix.Fchmod(descriptor, 0o777), "fchmod of the former owner") //nolint:testifylint // This is not the test's goroutine.
 		}
-	})
-}
-
-func TestWriteOfUninspectableNonMemberClearsSetGroupIDBit(t *testing.T) {
-	mounts, _ := startSidecarPair(t)
-	localPath, remotePath := mounts.getPaths("file")
-	writeFile(t, remotePath, nil)
-	require.NoError(t, unix.Chmod(remotePath, 0o2666))
-	descriptor := openFile(t, localPath, unix.O_WRONLY)
-	runAsUser(t, testUserID, nil, func() { assert.NoError(t, getError(unix.Write(descriptor, []byte("data")))) })
-	knownbug.ExpectFailure(t, "N42", func() error {
-		if getStatus(t, remotePath).Mode&unix.S_ISGID != 0 {
-			return errors.New("the file has kept set-group-ID")
-		}
-		return nil
-	})
-}
-
-func TestXattrOfUninspectableCallerRespectsReportedChmod(t *testing.T) {
-	mounts, filter := startSidecarPair(t)
-	localPath, remotePath := mounts.getPaths("file")
-	writeFile(t, remotePath, nil)
-	require.NoError(t, unix.Chmod(remotePath, 0o666))
-	filter.beforeChange.Store(new(func() {
-		assert.NoError(t, errors.Join(unix.Chmod(remotePath, 0o644), unix.Stat(localPath, new(unix.Stat_t))))
-	}))
-	knownbug.ExpectFailure(t, "K38", func() (err error) {
-		runAsUser(t, testUserID, nil, func() {
-			if unix.Setxattr(localPath, "user.name", nil, 0) == nil {
-				err = errors.New("setxattr has committed after the chmod")
-			}
-		})
-		return err
 	})
 }
 

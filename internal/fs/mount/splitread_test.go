@@ -12,10 +12,11 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
-// readObserver calls afterRead before the reply to each READ.
+// readObserver calls afterRead before the reply to each READ, which it marks as an outage does.
 type readObserver struct {
 	fuse.RawFileSystem
 	afterRead func()
@@ -23,6 +24,7 @@ type readObserver struct {
 
 func (o readObserver) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
 	defer o.afterRead()
+	input.ReadFlags |= fusedev.ReadFlagStalled
 	return o.RawFileSystem.Read(cancel, input, destination)
 }
 

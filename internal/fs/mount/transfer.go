@@ -30,19 +30,21 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 }
 
 func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (length int, _ error) {
-	if err := s.mappings.FlushStores(ctx, handle.node.Inode); err != nil {
-		return 0, err
-	}
-	release, err := s.admitRead(ctx, input, handle.file, int64(len(destination)))
-	if err != nil {
-		return 0, err
-	}
-	defer release()
 	request := s.newRequest(&input.InHeader, handle, input.Offset, len(destination))
 	request.FileFlags = input.Flags
 	read, err := s.transfers.BeginRead(handle.transfers, request)
 	if err != nil {
 		return 0, err
+	}
+	if !read.IsContinuation() {
+		if err := s.mappings.FlushStores(ctx, handle.node.Inode); err != nil {
+			return 0, err
+		}
+		release, err := s.admitRead(ctx, input, handle.file, read.GetLength())
+		if err != nil {
+			return 0, err
+		}
+		defer release()
 	}
 	if err := s.runCall(&input.InHeader, read.GetLength(), func(ctx context.Context) (err error) {
 		length, err = read.Serve(ctx, destination)

@@ -40,7 +40,7 @@ type systemCall struct {
 // readSystemCall returns the system call in which a thread is blocked.
 func (i *Inspector) readSystemCall(threadID uint32) (systemCall, error) {
 	if threadID == 0 {
-		return systemCall{}, fmt.Errorf("%w: it is outside the PID namespace of the mount", errDenied)
+		return systemCall{}, fmt.Errorf("%w: it is outside the PID namespace of the mount", ErrNotInspectable)
 	}
 	var buffer [256]byte
 	var deadline time.Time

@@ -18,12 +18,6 @@ const maxCachedFileCount = 512
 // determined, and that no later request of that call will be inspectable either.
 var ErrNotInspectable = errors.New("caller is not inspectable")
 
-// errDenied is the ErrNotInspectable of a thread of which no call is inspectable.
-var errDenied = fmt.Errorf("%w", ErrNotInspectable)
-
-// IsDenied reports whether err means that this process cannot see the caller, or may not inspect it.
-func IsDenied(err error) bool { return errors.Is(err, errDenied) }
-
 func ignoreNotInspectable(err error) error {
 	if errors.Is(err, ErrNotInspectable) {
 		return nil
@@ -125,10 +119,7 @@ func readFile(file threadFile) ([]byte, error) {
 // error, such as EMFILE, must fail the call: if a later request of it could be
 // inspected, that request would be mistaken for the first.
 func classifyError(subject string, err error) error {
-	if errors.Is(err, os.ErrPermission) {
-		return fmt.Errorf("%w: %s: %v", errDenied, subject, err) //nolint:errorlint // The errno must not reach the caller.
-	}
-	if errors.Is(err, ErrNotInspectable) || errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, ErrNotInspectable) || errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
 		return fmt.Errorf("%w: %s: %v", ErrNotInspectable, subject, err) //nolint:errorlint // The errno must not reach the caller.
 	}
 	return fmt.Errorf("inspect %s: %v", subject, err) //nolint:errorlint // The errno must not reach the caller.

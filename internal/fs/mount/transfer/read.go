@@ -20,7 +20,7 @@ type Read struct {
 	split *splitCall
 }
 
-// BeginRead finds the call of request. After a success, Serve must follow.
+// BeginRead finds the call of request.
 func (s *Service) BeginRead(file *File, request caller.Request) (r Read, err error) {
 	r = Read{service: s, file: file, request: request, call: caller.NewSingleCall(request), split: s.resumeSplitCall(file, request)}
 	needsInspection := s.inspector.GetLimits().MayBeReached(request.Length) || !s.config.RingOffsets.isAdvanced(request)
@@ -32,6 +32,10 @@ func (s *Service) BeginRead(file *File, request caller.Request) (r Read, err err
 	}
 	return r, s.checkRingOffset(file, request, &r.call)
 }
+
+// IsContinuation reports whether an earlier request has begun the call. Serve must then follow
+// without a step that can fail, because the kernel would turn that failure into a short count.
+func (r *Read) IsContinuation() bool { return r.split != nil }
 
 // GetLength returns the most bytes that Serve reads from the file.
 func (r *Read) GetLength() int64 { return r.call.Length }

@@ -15,9 +15,6 @@ import (
 // ErrInterrupted fails a request without effect, and must reach its caller as EINTR.
 var ErrInterrupted = errors.New("the request was interrupted")
 
-// ErrCallerKilled is ErrInterrupted for a thread that will not see the result.
-var ErrCallerKilled = ErrInterrupted
-
 // Config describes the connection of a Service.
 type Config struct {
 	FileSystem *fs.FileSystem

@@ -71,7 +71,7 @@ func (w *Write) checkCall() error {
 	// A fatal signal stops the kernel's pinning of the buffer, and the kernel sends the pages that it has.
 	mayBePrefix := call.Source != caller.SourceSystemCall || call.Length > int64(request.Length)
 	if mayBePrefix && caller.IsBeingKilled(request.ThreadID) {
-		return ErrCallerKilled
+		return ErrInterrupted
 	}
 	if heldBytes := s.heldWriteBytes.Load(); w.heldLength >= minDroppedLength && request.DropsData && heldBytes > maxUndroppedBytes {
 		return s.refuseRequest(request, fmt.Errorf("the writes in progress hold %d bytes: %w", heldBytes, syscall.ENOMEM))
