@@ -30,7 +30,7 @@ It is the second longest of the last 12 round trips of 0.2 s or more, where over
 - **Forgetting the delay after 4 s without a slow sample.** At a one-way latency of 2 s, connections failed before the next sample, so the delay never grew and no leader was elected. Only a fast round trip now ends it (`TestRangeWithASlowMajorityKeepsItsLeader`).
 - **Extending subscriptions as soon as their range has a delay.** A reader that was isolated repeatedly got extensions, and writers waited up to 6.6 s for it (`TestCachesAreCurrentOrDisabledAcrossHandovers`). The delay now affects no lease. At a latency of 0.7 s, opening and reading a file takes 66 s instead of 63 s.
 - **Counting ticks was not enough.** Starved servers closed 33 connections of clients that had "sent nothing" for 3 s. The suspected cause is that Go runs timers before goroutines that the network has woken. Each tick now yields first, and the next four runs had none.
-- **Sliding only the innermost timeout.** The overload soak had 7 errors, all in calls that waited for a checkpoint. Each layer of a call has its own timeout, so a wait now restarts all of them (`clock.WithCallTimeout`).
+- **Sliding only the innermost timeout.** The overload soak had 7 errors, all in calls that waited for a checkpoint. Each layer of a call has its own timeout, so a wait now restarts all of them (`clock.WithCallTimeout`). The next run, which included other changes too, had no error in 176,474 calls.
 - **Subtracting bytes divided by a least throughput** from a probe hid a link with a latency of 0.2 s under light load. Time now counts as queueing only while the node serves 2 MiB/s (20 MiB/s for its disk), or its scheduler delay is 5 ms.
 
 ## Rejected, by reasoning
