@@ -39,7 +39,8 @@ The first rule polled the stored voters, and then read the ranges by one random 
 
 ## Mistakes on the way
 
-- A restored node without a range had no peer to wait for, became active alone, and would have captured new clients.
+- A restored node without a range had no peer to wait for, became active alone, and would have captured new clients. The first fix made only that node wait. An independent test then showed the same with `--trust-copied-directory`, so no restored node is now adopted before its cluster has served.
+- That test also found that a clone wrote its revocations to a marker directory that it shared with the original. A clone now writes none there, cannot replace the shared CA, and calls no empty node.
 - The copy of a data directory links to the engine of its original, so `node restore --clone` could have changed the original. The commands now need the engine directory.
 
 ## Costs

@@ -41,6 +41,7 @@ func (s *Service) Run(ctx context.Context) {
 	for roundIndex := 0; clock.Sleep(ctx, exchangeInterval); roundIndex++ {
 		s.registry.removeObsoleteRecords()
 		s.recordSelf()
+		s.copyRevocations(s.registry.getSnapshot().records) // Some may have arrived before the node joined.
 		// Closing the connections of a retired CA at once would also end the calls that spread the retirement.
 		if revision := s.getRevision(); revision != checkedRevision {
 			checkedRevision = revision

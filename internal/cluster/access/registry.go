@@ -21,9 +21,10 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// registryFileName is in the data directory. The file holds the fingerprint of
+// RegistryFileName is in the data directory. The file holds the fingerprint of
 // the CA, a wire.AccessRecords, and the SHA-256 digest of both.
-const registryFileName = "access"
+// RegistryFileName is in ServiceConfig.DataDirectory.
+const RegistryFileName = "access"
 
 var errRegistryCorrupt = errors.New("the checksum is incorrect")
 
@@ -55,7 +56,7 @@ type registrySnapshot struct {
 
 func newRegistry(dataDirectory string, authority certificate.Authority) *registry {
 	return &registry{
-		path:        filepath.Join(dataDirectory, registryFileName),
+		path:        filepath.Join(dataDirectory, RegistryFileName),
 		fingerprint: authority.GetFingerprint(),
 		records:     map[uint64]*wire.AccessRecord{},
 	}

@@ -23,7 +23,17 @@ func (s *Service) loadRevocationCopy() {
 	s.copyRevocations(s.registry.getSnapshot().records)
 }
 
+func (s *Service) getManifest() *wire.ClusterManifest {
+	if s.config.GetManifest == nil {
+		return &wire.ClusterManifest{}
+	}
+	return s.config.GetManifest()
+}
+
 func (s *Service) copyRevocations(records []*wire.AccessRecord) {
+	if manifest := s.getManifest(); manifest == nil || manifest.IsClone {
+		return
+	}
 	revoked := slices.DeleteFunc(slices.Clone(records), func(record *wire.AccessRecord) bool { return record.RevocationTime == 0 })
 	if s.revocationCopy == nil || !s.revocationCopy.merge(revoked...) {
 		return

@@ -46,6 +46,9 @@ type ServiceConfig struct {
 	DataDirectory string
 	// MarkerDirectory, if not empty, keeps the revocations through a restore of DataDirectory.
 	MarkerDirectory string
+	// GetManifest returns nil while the node belongs to no cluster. Such a node, and a clone, write nothing to
+	// MarkerDirectory, which they may share with the original. Without GetManifest the node counts as an original.
+	GetManifest func() *wire.ClusterManifest
 	// SeedAddresses are nodes to exchange records with, besides those in the registry.
 	SeedAddresses []string
 	// CertificateLifetime applies to the certificates that this node issues.

@@ -23,6 +23,9 @@ func (s *Service) getRevision() certificate.Revision {
 
 // handleReplaceAuthority only repeats the distribution while a replacement is in progress.
 func (s *Service) handleReplaceAuthority(ctx context.Context, _ *wire.ReplaceAuthorityRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if s.getManifest().GetIsClone() {
+		return nil, nil, errors.New("the cluster is a clone, which may share its credential files with the original: restore it without --clone first")
+	}
 	s.exchangeWithNodes(ctx, s.listPeers())
 	if authority := s.config.Credential.GetAuthority(); authority.Former == nil {
 		s.config.Logger.Info("replacing the CA", "caller", getCallerName(ctx))

@@ -74,6 +74,8 @@ func (g *Greeter) GreetServer(exchange rpc.Exchange) error {
 		return err
 	case answer.IsForeignTo(g.Store.GetClusterID()):
 		return fmt.Errorf("this node has joined another cluster than %016x during the handshake", answer.ClusterId)
+	case answer.ClusterId == 0 && g.Store.GetRecord().Manifest.GetIsClone():
+		return errors.New("a clone calls no empty node, because that may replace a node of the original")
 	case !answer.ExpectsGreeting || member == nil:
 		return nil
 	}
@@ -93,7 +95,7 @@ func (g *Greeter) AnswerGreeting(greeting *wire.Greeting) *wire.Greeting {
 	member := g.FindMember()
 	answer := g.buildGreeting(member)
 	answer.OriginalClusterId = GetOriginalClusterID(g.Store.GetRecord().Manifest)
-	answer.IsActive = member != nil && g.Store.GetState() == Active
+	answer.IsActive = member != nil && g.Store.IsAdoptable()
 	isOwnProcess := greeting.NodeId == g.Self.NodeId && greeting.Address == g.Self.Address
 	switch {
 	case g.isSuperseded(greeting.ClusterId):

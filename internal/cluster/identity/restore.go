@@ -51,7 +51,7 @@ func (s *Store) Restore(restore *wire.Restore) error {
 func markRestored(record *wire.NodeIdentity, restore *wire.Restore) {
 	manifest := record.Manifest
 	formerID := manifest.ClusterId
-	manifest.OriginalClusterId = GetOriginalClusterID(manifest)
+	manifest.OriginalClusterId, manifest.IsClone = GetOriginalClusterID(manifest), restore.IsClone
 	manifest.ClusterId = deriveClusterID(manifest.OriginalClusterId, restore)
 	restore.IsPending, record.Restore, record.IsRestoreAnnounced = true, restore, false
 	supersedeClusters(record, formerID)

@@ -85,6 +85,13 @@ func (s *Store) CheckActive() error {
 	return nil
 }
 
+// IsAdoptable reports whether a new client or an empty node may take the cluster ID of this store.
+// A restore of a minority never serves, and must not divert them from the running cluster.
+func (s *Store) IsAdoptable() bool {
+	restore := s.GetRecord().Restore
+	return s.GetState() == Active && (restore == nil || restore.HasServed)
+}
+
 // UpdateRecord durably applies update to a copy of the record. update must change neither the state nor a cluster ID that is set.
 func (s *Store) UpdateRecord(update func(*wire.NodeIdentity)) error {
 	record := s.GetRecord().CloneVT()

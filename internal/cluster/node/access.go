@@ -6,6 +6,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // openEndpoints creates the server and the client. With a credential, both use TLS and enforce revocations.
@@ -40,6 +41,7 @@ func (i *instance) openClient(greet func(rpc.Exchange) error) (err error) {
 			Credential:            config.Credential,
 			DataDirectory:         config.DataDirectory,
 			MarkerDirectory:       config.MarkerDirectory,
+			GetManifest:           i.getManifest,
 			SeedAddresses:         config.JoinAddresses,
 			CertificateLifetime:   config.CertificateLifetime,
 			Logger:                config.Logger,
@@ -54,6 +56,14 @@ func (i *instance) openClient(greet func(rpc.Exchange) error) (err error) {
 	}
 	i.client = rpc.NewClient(clientConfig)
 	return nil
+}
+
+// getManifest returns nil unless the store is open and belongs to a cluster.
+func (i *instance) getManifest() *wire.ClusterManifest {
+	if i.identity == nil {
+		return nil
+	}
+	return i.identity.GetRecord().Manifest
 }
 
 // listPeerAddresses returns the addresses of the other members, whatever their liveness.

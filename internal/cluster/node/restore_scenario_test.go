@@ -70,6 +70,8 @@ type restoreScenario struct {
 	// restored nodes get 'nereid node restore'.
 	restored []int
 	isClone  bool
+	// trustsCopies sets --trust-copied-directory.
+	trustsCopies bool
 	// resetsLaterNodes runs 'nereid node reset' on the successors.
 	resetsLaterNodes bool
 	// changeDisks, if not nil, precedes the starts.
@@ -120,7 +122,10 @@ var restoreScenarios = map[string]restoreScenario{
 		restored: []int{0}, running: []int{1, 2}, servesThroughout: true, starts: [][]int{{0}, {0}}, expectedStates: "UAA", expectsLaterKey: true,
 	},
 	"mistaken command on a spare node": {
-		later: spareNode, restored: []int{3}, running: founders, servesThroughout: true, starts: [][]int{{3}}, expectedStates: "AAAU", expectsLaterKey: true,
+		later: spareNode, restored: []int{3}, running: founders, servesThroughout: true, starts: [][]int{{3}}, expectedStates: "AAAA", expectsLaterKey: true,
+	},
+	"mistaken command on one trusted node": {
+		restored: []int{0}, trustsCopies: true, running: []int{1, 2}, servesThroughout: true, starts: [][]int{{0}, {0}}, expectedStates: "AAA", expectsLaterKey: true,
 	},
 	"abandoned restore beside successors": {
 		rolledBack: founders, restored: []int{0}, later: successorNodes, running: successors, servesThroughout: true,
@@ -190,6 +195,7 @@ type restoreRun struct {
 
 func startRestoreRun(t *testing.T, scenario restoreScenario, markerDirectory string) *restoreRun {
 	cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: scenario.image != machineSnapshot, ConfigureNode: func(_ int, config *node.Config) {
+		config.TrustsCopiedDirectory = scenario.trustsCopies
 		if scenario.image == filesOnSameMachine {
 			config.MarkerDirectory = markerDirectory
 		}
@@ -350,7 +356,12 @@ func (r *restoreRun) listStoredKeys(db *engine.Engine) (keys []string) {
 func (r *restoreRun) checkServedHistory() {
 	states := r.formatStates()
 	if r.expectsLaterKey {
-		assert.True(r.t, r.hasKey(r.cluster.NewClient(), laterKey))
+		// A new client must find the running cluster even if it first meets the nodes of an incomplete restore.
+		client := r.cluster.StartClient()
+		for _, index := range r.restored {
+			require.NoError(r.t, client.RPC.GreetServer(r.t.Context(), r.cluster.GetNodeName(index)))
+		}
+		assert.True(r.t, r.hasKey(client.KV, laterKey))
 	}
 	if states[:3] == "FFF" {
 		problems := formatProblems(r.t, r.cluster)

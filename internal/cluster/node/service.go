@@ -52,7 +52,7 @@ func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest
 	if m := i.member.Load(); m != nil {
 		response.Membership = m.buildMembership(m.directory.ListPeers())
 		response.Membership.Counters = m.store.GetHost().GetCounters().ListCounters()
-		response.DefersJoins = i.identity.GetState() != identity.Active
+		response.DefersJoins = !i.identity.IsAdoptable()
 	}
 	return response, nil, nil
 }

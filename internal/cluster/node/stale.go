@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/monitor"
@@ -64,6 +65,12 @@ func retireStore(config Config, nodeID uint64) error {
 	if _, err := config.FS.Stat(staleDirectory); err == nil {
 		return fmt.Errorf("retire the store: %s holds another store of the same node: move it out of the data directory, or delete it", staleDirectory)
 	}
+	// An empty node has no cluster ID, so it could pass the revocations of a clone to the original.
+	if saved, _ := readMembershipFile(config, getStoreDirectory(config)); saved.GetMembership().GetManifest().GetIsClone() {
+		if err := config.FS.RemoveAll(config.FS.PathJoin(config.DataDirectory, access.RegistryFileName)); err != nil {
+			return fmt.Errorf("retire the store: %w", err)
+		}
+	}
 	// A store that was reinstated still has the file of its earlier retirement.
 	if err := config.FS.RemoveAll(config.FS.PathJoin(getStoreDirectory(config), retiredRangesFileName)); err != nil {
 		return fmt.Errorf("retire the store: %w", err)
@@ -109,6 +116,9 @@ func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 		return nil, err
 	}
 	saved, err := readMembershipFile(config, getStaleDirectory(config, nodeIDs[0]))
+	if saved.GetMembership().GetManifest().GetIsClone() {
+		return nil, nil // Some of its addresses may be those of the original.
+	}
 	return saved.GetMembership(), err
 }
 

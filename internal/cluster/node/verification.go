@@ -45,7 +45,7 @@ func (i *instance) runVerification(m *member) {
 	if !i.isFirstStart {
 		i.greetMembers()
 	}
-	for _, runStep := range []func(*member) error{i.verifyStore, i.confirmAddress, i.announceRestore} {
+	for _, runStep := range []func(*member) error{i.verifyStore, i.awaitRestoredCluster, i.confirmAddress, i.announceRestore} {
 		if err := runStep(m); err != nil {
 			i.fail(err)
 			return
@@ -76,13 +76,6 @@ func (i *instance) greetMembers() {
 
 // verifyStore activates an unverified store once it has every write that its peers know of.
 func (i *instance) verifyStore(m *member) error {
-	// A store without a range has no peer to wait for. After a mistaken restore, new clients would adopt its cluster ID.
-	if i.identity.GetRecord().Restore.GetIsPending() && len(m.store.GetHost().ListReplicas()) == 0 {
-		i.config.Logger.Warn("waiting for the other nodes of the restore", "evidence", i.identity.GetEvidence())
-		if err := i.pollUntil(func() bool { return m.isSystemRangeServing(i.lifetime) }); err != nil {
-			return err
-		}
-	}
 	for i.identity.GetState() == identity.Unverified {
 		i.config.Logger.Warn("the data directory is a copy, so its replicas do not vote until every peer has confirmed that it is current: "+
 			"start the other nodes, or pass --trust-copied-directory if one of them is lost",
@@ -95,11 +88,32 @@ func (i *instance) verifyStore(m *member) error {
 			if err := i.activateStore(); err != nil {
 				return err
 			}
-			i.server.CloseConnections(func(client *wire.Greeting) bool { return client.AdoptsClusterId })
+			i.closeAdoptingConnections()
 			i.config.Logger.Info("accepted the copied data directory", "directory", i.config.DataDirectory)
 		}
 	}
 	return nil
+}
+
+// closeAdoptingConnections makes the clients without a cluster ID repeat their handshakes.
+func (i *instance) closeAdoptingConnections() {
+	if i.identity.IsAdoptable() {
+		i.server.CloseConnections(func(client *wire.Greeting) bool { return client.AdoptsClusterId })
+	}
+}
+
+// awaitRestoredCluster makes a restored store adoptable once its cluster serves.
+func (i *instance) awaitRestoredCluster(m *member) error {
+	restore := i.identity.GetRecord().Restore
+	if restore == nil || restore.HasServed {
+		return nil
+	}
+	i.config.Logger.Info("waiting for a majority of the restored nodes: if this node was restored by mistake, run 'nereid node reset' on it", "restore_id", ID(restore.RestoreId))
+	if err := i.pollUntil(func() bool { return m.isSystemRangeServing(i.lifetime) }); err != nil {
+		return err
+	}
+	defer i.closeAdoptingConnections()
+	return i.identity.UpdateRecord(func(record *wire.NodeIdentity) { record.Restore.HasServed = true })
 }
 
 func (i *instance) activateStore() error {

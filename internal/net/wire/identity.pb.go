@@ -139,7 +139,8 @@ type Greeting struct {
 	SenderCounter *WriteCounter `protobuf:"bytes,6,opt,name=sender_counter,json=senderCounter,proto3" json:"sender_counter,omitempty"`
 	// adopts_cluster_id is set by a client that will keep the cluster ID of the first active node.
 	AdoptsClusterId bool `protobuf:"varint,7,opt,name=adopts_cluster_id,json=adoptsClusterId,proto3" json:"adopts_cluster_id,omitempty"`
-	IsActive        bool `protobuf:"varint,8,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	// is_active lets a client adopt cluster_id.
+	IsActive bool `protobuf:"varint,8,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
 	// expects_greeting says that another pair precedes the frames.
 	ExpectsGreeting bool `protobuf:"varint,9,opt,name=expects_greeting,json=expectsGreeting,proto3" json:"expects_greeting,omitempty"`
 	// refusal, if not empty, is the cause for which the server closes the connection.
@@ -345,7 +346,9 @@ type Restore struct {
 	// members has the address of each node in the backup.
 	Members []*NodeRecord `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	// system_range is the backup's descriptor of the first system range. It is absent on a node without such a replica.
-	SystemRange   *RangeDescriptor `protobuf:"bytes,5,opt,name=system_range,json=systemRange,proto3" json:"system_range,omitempty"`
+	SystemRange *RangeDescriptor `protobuf:"bytes,5,opt,name=system_range,json=systemRange,proto3" json:"system_range,omitempty"`
+	// has_served is set once the restored cluster has answered a read of its first system range.
+	HasServed     bool `protobuf:"varint,6,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +416,13 @@ func (x *Restore) GetSystemRange() *RangeDescriptor {
 		return x.SystemRange
 	}
 	return nil
+}
+
+func (x *Restore) GetHasServed() bool {
+	if x != nil {
+		return x.HasServed
+	}
+	return false
 }
 
 type StoreReportRequest struct {
@@ -560,7 +570,7 @@ const file_internal_net_wire_identity_proto_rawDesc = "" +
 	"\bOUTDATED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x01\x12\r\n" +
-	"\tDISCARDED\x10\x02\"\xd6\x01\n" +
+	"\tDISCARDED\x10\x02\"\xf5\x01\n" +
 	"\aRestore\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12\x19\n" +
@@ -568,7 +578,9 @@ const file_internal_net_wire_identity_proto_rawDesc = "" +
 	"\n" +
 	"is_pending\x18\x03 \x01(\bR\tisPending\x121\n" +
 	"\amembers\x18\x04 \x03(\v2\x17.nereid.wire.NodeRecordR\amembers\x12?\n" +
-	"\fsystem_range\x18\x05 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\vsystemRange\"\x14\n" +
+	"\fsystem_range\x18\x05 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\vsystemRange\x12\x1d\n" +
+	"\n" +
+	"has_served\x18\x06 \x01(\bR\thasServed\"\x14\n" +
 	"\x12StoreReportRequest\"\xd6\x01\n" +
 	"\vStoreReport\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12\x1d\n" +

@@ -77,6 +77,7 @@ func (m *Restore) CloneVT() *Restore {
 	r.IsClone = m.IsClone
 	r.IsPending = m.IsPending
 	r.SystemRange = m.SystemRange.CloneVT()
+	r.HasServed = m.HasServed
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -351,6 +352,16 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasServed {
+		i--
+		if m.HasServed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SystemRange != nil {
 		size, err := m.SystemRange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -604,6 +615,9 @@ func (m *Restore) SizeVT() (n int) {
 	if m.SystemRange != nil {
 		l = m.SystemRange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasServed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1246,6 +1260,26 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasServed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasServed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -152,8 +152,10 @@ type ClusterManifest struct {
 	OriginalClusterId uint64 `protobuf:"fixed64,6,opt,name=original_cluster_id,json=originalClusterId,proto3" json:"original_cluster_id,omitempty"`
 	// superseded_cluster_ids has the clusters that restores have replaced with this one.
 	SupersededClusterIds []uint64 `protobuf:"fixed64,7,rep,packed,name=superseded_cluster_ids,json=supersededClusterIds,proto3" json:"superseded_cluster_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// is_clone says that the nodes may share their credentials and marker directories with those of another cluster.
+	IsClone       bool `protobuf:"varint,8,opt,name=is_clone,json=isClone,proto3" json:"is_clone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterManifest) Reset() {
@@ -233,6 +235,13 @@ func (x *ClusterManifest) GetSupersededClusterIds() []uint64 {
 		return x.SupersededClusterIds
 	}
 	return nil
+}
+
+func (x *ClusterManifest) GetIsClone() bool {
+	if x != nil {
+		return x.IsClone
+	}
+	return false
 }
 
 // ClusterMembership is what a node needs to become a member of a cluster.
@@ -339,7 +348,7 @@ type DescribeNodeResponse struct {
 	Node  *NodeRecord            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// membership is absent while the node waits for a cluster.
 	Membership *ClusterMembership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
-	// defers_joins is set while the store is not active.
+	// defers_joins is set while the store is not active, or its restored cluster has yet to serve.
 	DefersJoins bool `protobuf:"varint,3,opt,name=defers_joins,json=defersJoins,proto3" json:"defers_joins,omitempty"`
 	// log_position is set only in the membership file. It is the durable end of the write-ahead log when the file was written.
 	LogPosition   uint64 `protobuf:"varint,4,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
@@ -640,7 +649,7 @@ const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\tsuspicion\x18\n" +
 	" \x01(\tR\tsuspicion\x12.\n" +
 	"\arestore\x18\v \x01(\v2\x14.nereid.wire.RestoreR\arestore\x120\n" +
-	"\x14is_restore_announced\x18\f \x01(\bR\x12isRestoreAnnouncedJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xca\x02\n" +
+	"\x14is_restore_announced\x18\f \x01(\bR\x12isRestoreAnnouncedJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xe5\x02\n" +
 	"\x0fClusterManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -649,7 +658,8 @@ const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\ferasure_code\x18\x04 \x01(\tR\verasureCode\x12*\n" +
 	"\x11coded_range_count\x18\x05 \x01(\rR\x0fcodedRangeCount\x12.\n" +
 	"\x13original_cluster_id\x18\x06 \x01(\x06R\x11originalClusterId\x124\n" +
-	"\x16superseded_cluster_ids\x18\a \x03(\x06R\x14supersededClusterIds\"\xa4\x02\n" +
+	"\x16superseded_cluster_ids\x18\a \x03(\x06R\x14supersededClusterIds\x12\x19\n" +
+	"\bis_clone\x18\b \x01(\bR\aisClone\"\xa4\x02\n" +
 	"\x11ClusterMembership\x128\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12-\n" +
 	"\x05peers\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05peers\x12H\n" +

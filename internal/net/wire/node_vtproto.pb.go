@@ -58,6 +58,7 @@ func (m *ClusterManifest) CloneVT() *ClusterManifest {
 	r.ErasureCode = m.ErasureCode
 	r.CodedRangeCount = m.CodedRangeCount
 	r.OriginalClusterId = m.OriginalClusterId
+	r.IsClone = m.IsClone
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -381,6 +382,16 @@ func (m *ClusterManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsClone {
+		i--
+		if m.IsClone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.SupersededClusterIds) > 0 {
 		for iNdEx := len(m.SupersededClusterIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -910,6 +921,9 @@ func (m *ClusterManifest) SizeVT() (n int) {
 	}
 	if len(m.SupersededClusterIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SupersededClusterIds)*8)) + len(m.SupersededClusterIds)*8
+	}
+	if m.IsClone {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1587,6 +1601,26 @@ func (m *ClusterManifest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SupersededClusterIds", wireType)
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -133,6 +133,29 @@ func TestRestoreProcedure(t *testing.T) {
 	d.run("node0", "fsck")
 }
 
+func TestCloneOnTheSameMachinesChangesNoCredentialOfItsOriginal(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	d.joinMachine("worker", "worker")
+	d.backUpNodes()
+	d.runScript(`mkdir clone; tar -C clone -xf backup.tar`)
+	addresses := []string{chooseAddress(), chooseAddress(), chooseAddress()}
+	addressList := strings.Join(addresses, ",")
+	for index, address := range addresses {
+		location := fmt.Sprintf(" --config node%d/node.toml --data-directory node%[1]d/clone", index)
+		d.run("", "node restore --clone --restore-id 0000000000000001"+location)
+		startDaemon(t, d.directory, strings.Fields("node --listen-address "+address+" --join "+addressList+location)...)
+	}
+	d.run("node0", "wait / --addresses "+addressList)
+	d.run("node0", "credential revoke "+d.getCredentialID("worker")+" --addresses "+addressList)
+	d.assertFailure("worker", "status --addresses "+addressList, "revoked")
+	d.assertFailure("node0", "credential replace-ca --addresses "+addressList, "the cluster is a clone")
+
+	d.stopNodes()
+	d.startNodes()
+	d.run("worker", "wait /")
+}
+
 func TestRestoreInPlaceMixesNoStates(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, "")
