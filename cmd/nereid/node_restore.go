@@ -12,9 +12,10 @@ import (
 )
 
 type nodeRestoreOptions struct {
-	store     storeOptions
-	restoreID node.ID
-	isClone   bool
+	store              storeOptions
+	restoreID          node.ID
+	isClone            bool
+	acceptsMixedImages bool
 }
 
 func newNodeRestoreCommand() *cobra.Command {
@@ -39,6 +40,7 @@ The command copies no file, and can be repeated.`,
 		return nil
 	})
 	command.Flags().BoolVar(&options.isClone, "clone", false, "create a separate cluster, which never stops the original; pass it on every node")
+	command.Flags().BoolVar(&options.acceptsMixedImages, "accept-mixed-images", false, "continue each range from its latest image, which can damage what was written between the images; pass it on every node")
 	options.store.addFlags(command.Flags())
 	return command
 }
@@ -48,13 +50,16 @@ func runNodeRestore(options nodeRestoreOptions) error {
 	if err != nil {
 		return err
 	}
-	result, err := node.Restore(nodeConfig, node.RestoreOptions{RestoreID: options.restoreID, IsClone: options.isClone})
+	result, err := node.Restore(nodeConfig, node.RestoreOptions{RestoreID: options.restoreID, IsClone: options.isClone, AcceptsMixedImages: options.acceptsMixedImages})
 	if err != nil {
 		return err
 	}
 	arguments := "--restore-id " + result.RestoreID.String()
 	if options.isClone {
 		arguments += " --clone"
+	}
+	if options.acceptsMixedImages {
+		arguments += " --accept-mixed-images"
 	}
 	fmt.Printf("Restore ID: %v\nNode %v now belongs to cluster %v.\n", result.RestoreID, result.NodeID, result.ClusterID)
 	fmt.Printf("Run 'nereid node restore %s' on every other node of the backup, and then start all of them.\n", arguments)

@@ -42,6 +42,10 @@ The first rule polled the stored voters, and then read the ranges by one random 
 - A restored node without a range had no peer to wait for, became active alone, and would have captured new clients. The first fix made only that node wait. An independent test then showed the same with `--trust-copied-directory`, so no restored node is now adopted before its cluster has served.
 - That test also found that a clone wrote its revocations to a marker directory that it shared with the original. A clone now writes none there, cannot replace the shared CA, and calls no empty node.
 - The copy of a data directory links to the engine of its original, so `node restore --clone` could have changed the original. The commands now need the engine directory.
+- A later node that got the restore ID by mistake fenced the whole serving cluster with its counters. A restored node now supplies no evidence to nodes that never knew it, and none to a serving cluster before it has served itself.
+- Repeating the command without an ID printed the pending ID again. A backup of such a store made a later restore reuse that ID, so the command now always draws one.
+- Images of six idle nodes, taken 2 s apart, fenced five. Resetting those and recovering destroyed 12 to 14 of 24 files that every image had. `--accept-mixed-images` now deletes the peers' counters, and the log floors select the latest log of each range.
+- A clone on decommissioned machines was adopted by clients whose configuration still listed them. A clone now refuses every address of its backup.
 
 ## Costs
 

@@ -12,6 +12,8 @@ import (
 var (
 	// ErrSuperseded is the proof that an announced restore has replaced the cluster of a store.
 	ErrSuperseded = errors.New("'nereid node restore' has replaced its cluster")
+	// ErrDiscarded is the proof that a store got the restore ID of a backup to which it does not belong.
+	ErrDiscarded = errors.New("it is later than the backup from which the restored cluster serves")
 	// ErrUnrelatedCluster reports a peer whose cluster is neither this one nor related to it by a restore.
 	ErrUnrelatedCluster = errors.New("node belongs to another cluster")
 )
@@ -55,6 +57,7 @@ func (g *Greeter) buildGreeting(member *Member) *wire.Greeting {
 	greeting := &wire.Greeting{ClusterId: g.Store.GetClusterID()}
 	if member != nil {
 		greeting.NodeId, greeting.Address = g.Self.NodeId, g.Self.Address
+		greeting.IsRestored, greeting.IsRestoring = g.Store.GetRecord().Restore != nil, g.Store.IsRestoring()
 	}
 	return greeting
 }
@@ -86,6 +89,8 @@ func (g *Greeter) GreetServer(exchange rpc.Exchange) error {
 	greeting.SenderCounter = member.Counters.GetOwnCounter()
 	if answer, err = exchange(greeting); err == nil {
 		member.Counters.ObservePeerCounter(answer.NodeId, answer.SenderCounter)
+	} else if answer.GetIsDiscarded() {
+		g.OnProof(ErrDiscarded)
 	}
 	return err
 }
@@ -110,7 +115,7 @@ func (g *Greeter) AnswerGreeting(greeting *wire.Greeting) *wire.Greeting {
 		answer.ExpectsGreeting = true
 	default:
 		if err := g.checkEvidence(member, greeting); err != nil {
-			answer.Refusal = fmt.Sprintf("the node at %s: %v", g.Self.Address, err)
+			answer.Refusal, answer.IsDiscarded = fmt.Sprintf("the node at %s: %v", g.Self.Address, err), errors.Is(err, errLaterPeer)
 			break
 		}
 		member.Counters.ObservePeerCounter(greeting.NodeId, greeting.SenderCounter)
@@ -126,15 +131,26 @@ func (g *Greeter) isSuperseded(clusterID uint64) bool {
 		fence.GetKind() == wire.Fence_SUPERSEDED && fence.ClusterId == clusterID
 }
 
+func (m *Member) knowsNode(nodeID uint64) bool {
+	_, hasAddress := m.ResolveAddress(nodeID)
+	return hasAddress || m.Counters.GetPeerCounter(nodeID) != nil
+}
+
 func (m *Member) describeReceiver(greeting *wire.Greeting, receiverID uint64) {
 	greeting.ReceiverCounter = m.Counters.GetPeerCounter(receiverID)
 	greeting.ReceiverAddress, _ = m.ResolveAddress(receiverID)
 }
 
+var errLaterPeer = errors.New("the store of the peer is later than the backup from which this cluster serves")
+
 // checkEvidence returns an error if peer holds a counter that this disk never had.
 func (g *Greeter) checkEvidence(member *Member, peer *wire.Greeting) error {
 	proof := member.Counters.CheckOwnCounter(peer.NodeId, peer.ReceiverCounter)
 	switch {
+	case proof != nil && peer.IsRestoring && g.Store.IsAdoptable():
+		return errLaterPeer // Its counters are from the history that the operator has discarded.
+	case peer.IsRestored && !member.knowsNode(peer.NodeId):
+		return fmt.Errorf("node %016x at %s is not in the backup of node %016x: if it joined later, run 'nereid node reset' on it", peer.NodeId, peer.Address, g.Self.NodeId)
 	case proof == nil:
 		return nil
 	case g.mayBelongToCopy(member, peer):

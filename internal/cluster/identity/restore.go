@@ -25,7 +25,8 @@ func deriveClusterID(originalClusterID uint64, restore *wire.Restore) uint64 {
 }
 
 // Restore applies EventRestore in one synced write, and takes the ownership of restore.
-// If restore.RestoreId is 0 it draws one. A repetition changes nothing.
+// A repetition with the same ID changes nothing. If restore.RestoreId is 0 it always draws a new one,
+// because a backup can hold an earlier restore that looks interrupted, and whose cluster has since served.
 func (s *Store) Restore(restore *wire.Restore) error {
 	record := s.GetRecord()
 	if record.Manifest == nil {
@@ -34,8 +35,6 @@ func (s *Store) Restore(restore *wire.Restore) error {
 	previous, isFenced := record.Restore, s.GetState() == Fenced
 	hasSameKind := previous != nil && previous.IsClone == restore.IsClone
 	switch {
-	case restore.RestoreId == 0 && hasSameKind && previous.IsPending && !isFenced:
-		return nil
 	case restore.RestoreId == 0:
 		restore.RestoreId = max(rand.Uint64(), 1)
 	case hasSameKind && restore.RestoreId == previous.RestoreId && isFenced:
@@ -53,9 +52,23 @@ func markRestored(record *wire.NodeIdentity, restore *wire.Restore) {
 	formerID := manifest.ClusterId
 	manifest.OriginalClusterId, manifest.IsClone = GetOriginalClusterID(manifest), restore.IsClone
 	manifest.ClusterId = deriveClusterID(manifest.OriginalClusterId, restore)
+	members := restore.Members
+	if restore.IsClone && record.Restore.GetIsClone() {
+		restore.Members = record.Restore.Members // CheckAddress needs those of the original.
+	}
 	restore.IsPending, record.Restore, record.IsRestoreAnnounced = true, restore, false
 	supersedeClusters(record, formerID)
-	markUnverified(record, fmt.Sprintf("it belongs to restore %016x", restore.RestoreId), restore.Members)
+	markUnverified(record, fmt.Sprintf("it belongs to restore %016x", restore.RestoreId), members)
+}
+
+// CheckAddress refuses a clone at an address that its original has ever had. The configurations
+// of the original may still list it, and a new client or an empty node would then adopt the clone.
+func (s *Store) CheckAddress(address string) error {
+	restore := s.GetRecord().Restore
+	if restore.GetIsClone() && slices.ContainsFunc(restore.Members, func(member *wire.NodeRecord) bool { return member.Address == address }) {
+		return fmt.Errorf("a clone cannot run at %s, where the clients of its original may call it: choose another host or port", address)
+	}
+	return nil
 }
 
 // SupersedeClusters adds to a pending restore the IDs of earlier restores of the same backup, which that backup cannot know.

@@ -88,8 +88,13 @@ func (s *Store) CheckActive() error {
 // IsAdoptable reports whether a new client or an empty node may take the cluster ID of this store.
 // A restore of a minority never serves, and must not divert them from the running cluster.
 func (s *Store) IsAdoptable() bool {
+	return s.GetState() == Active && !s.IsRestoring()
+}
+
+// IsRestoring reports whether the store was restored, and has yet to see its cluster serve.
+func (s *Store) IsRestoring() bool {
 	restore := s.GetRecord().Restore
-	return s.GetState() == Active && (restore == nil || restore.HasServed)
+	return restore != nil && !restore.HasServed
 }
 
 // UpdateRecord durably applies update to a copy of the record. update must change neither the state nor a cluster ID that is set.
@@ -148,12 +153,14 @@ func (s *Store) Confirm() error {
 	})
 }
 
-// Fence applies EventProof. proof wraps ErrSuperseded if a restore has replaced the cluster.
+// Fence applies EventProof. proof wraps ErrSuperseded or ErrDiscarded if a restore has discarded its history.
 func (s *Store) Fence(proof error) error {
 	return s.applyEvent(EventProof, func() error {
 		fence := &wire.Fence{NodeId: s.GetRecord().NodeId, ClusterId: s.GetClusterID(), Evidence: fmt.Sprintf("%.*s", maxEvidenceLength, proof.Error())}
 		if errors.Is(proof, ErrSuperseded) {
 			fence.Kind = wire.Fence_SUPERSEDED
+		} else if errors.Is(proof, ErrDiscarded) {
+			fence.Kind = wire.Fence_DISCARDED
 		}
 		if err := s.fenceFile.writeFence(fence); err != nil {
 			return err

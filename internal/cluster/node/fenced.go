@@ -35,7 +35,7 @@ func computePollDelay(startTime time.Time) time.Duration {
 
 // isProof reports whether failure fences the store.
 func isProof(failure error) bool {
-	return errors.Is(failure, replication.ErrStaleDisk) || errors.Is(failure, identity.ErrSuperseded)
+	return errors.Is(failure, replication.ErrStaleDisk) || errors.Is(failure, identity.ErrSuperseded) || errors.Is(failure, identity.ErrDiscarded)
 }
 
 // reportProof stops the replicas at once, and ends the instance. saveFence follows.

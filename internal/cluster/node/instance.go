@@ -112,6 +112,9 @@ func (i *instance) open() (err error) {
 	if i.self.Device, err = findSharedDevice(config); err != nil {
 		return err
 	}
+	if err := i.identity.CheckAddress(i.self.Address); err != nil {
+		return err
+	}
 	if err := i.checkFormerAddress(); err != nil {
 		return err
 	}

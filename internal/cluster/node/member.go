@@ -208,7 +208,12 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 }
 
 func (i *instance) startBackgroundTasks(m *member) {
-	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
+	i.tasks.Go(func() {
+		if i.identity.IsRestoring() {
+			i.greetMembers() // A store that does not belong to the backup must be fenced before it spreads its routes.
+		}
+		m.directory.Run(i.lifetime)
+	})
 	i.tasks.Go(func() {
 		m.directory.RunPressureReports(i.lifetime, m.store.GetPayloadServer().GetReceiver().GetPressure)
 	})

@@ -22,6 +22,9 @@ type RestoreOptions struct {
 	RestoreID ID
 	// IsClone creates a cluster that never stops the nodes or the clients of the original.
 	IsClone bool
+	// AcceptsMixedImages keeps this store from fencing older images. Each range then continues
+	// from its most current log, because an unverified store waits for the log floors of all its peers.
+	AcceptsMixedImages bool
 }
 
 // RestoreResult identifies a restored store.
@@ -56,6 +59,11 @@ func Restore(config Config, options RestoreOptions) (result RestoreResult, err e
 		return result, fmt.Errorf("restore %s: %w", config.DataDirectory, err)
 	}
 	record := i.identity.GetRecord()
+	if options.AcceptsMixedImages && i.identity.IsRestoring() {
+		if err := replication.ForgetPeerCounters(db); err != nil {
+			return result, fmt.Errorf("delete the write counters of the peers: %w", err)
+		}
+	}
 	result = RestoreResult{RestoreID: ID(record.Restore.RestoreId), ClusterID: ID(record.Manifest.ClusterId), NodeID: ID(record.NodeId)}
 	for _, member := range restore.Members {
 		sharesRange := slices.ContainsFunc(ranges, func(descriptor *wire.RangeDescriptor) bool { return descriptor.FindReplica(member.NodeId) != nil })
@@ -93,7 +101,7 @@ func openStoppedEngine(config Config) (*engine.Engine, error) {
 	if _, err := config.FS.Stat(engineConfig.Directory); err != nil {
 		return nil, fmt.Errorf("data directory %s holds no store: %w", config.DataDirectory, err)
 	}
-	if err := checkEngineOwnership(config, engineConfig.Directory); err != nil {
+	if err := selectEngine(config, engineConfig.Directory); err != nil {
 		return nil, err
 	}
 	db, err := engine.Open(engineConfig)
@@ -103,15 +111,28 @@ func openStoppedEngine(config Config) (*engine.Engine, error) {
 	return db, err
 }
 
-// checkEngineOwnership refuses a linked engine outside config.EngineDirectory. The copy of a data directory links to the engine of its original.
-func checkEngineOwnership(config Config, linkPath string) error {
+// selectEngine makes a linked engine the one in config.EngineDirectory, because the copy of a data directory links to the engine of its original.
+func selectEngine(config Config, linkPath string) error {
 	target, err := os.Readlink(linkPath)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil //nolint:nilerr // The engine is not a link.
-	case config.EngineDirectory == "":
-		return fmt.Errorf("the engine of %s is at %s: if it belongs to this copy of the node, pass --engine-directory %s", config.DataDirectory, target, filepath.Dir(target))
-	default:
-		return checkEngineLink(config, linkPath)
 	}
+	if config.EngineDirectory == "" {
+		return fmt.Errorf("%s links to the engine %s, which may be that of its original: pass --engine-directory with the directory that holds its own copy", config.DataDirectory, target)
+	}
+	if checkEngineLink(config, linkPath) == nil {
+		return nil
+	}
+	ownTarget, err := filepath.Abs(filepath.Join(config.EngineDirectory, filepath.Base(target)))
+	if err == nil {
+		_, err = os.Stat(ownTarget)
+	}
+	if err != nil {
+		return fmt.Errorf("the engine of %s is not in the engine directory %s: put its backup there: %w", config.DataDirectory, config.EngineDirectory, err)
+	}
+	temporaryPath := linkPath + ".tmp"
+	if err := errors.Join(os.RemoveAll(temporaryPath), os.Symlink(ownTarget, temporaryPath)); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(temporaryPath, linkPath), engine.SyncDirectory(config.FS, getStoreDirectory(config)))
 }

@@ -69,7 +69,6 @@ type restoreScenario struct {
 	servesThroughout bool
 	// restored nodes get 'nereid node restore'.
 	restored []int
-	isClone  bool
 	// trustsCopies sets --trust-copied-directory.
 	trustsCopies bool
 	// resetsLaterNodes runs 'nereid node reset' on the successors.
@@ -117,6 +116,18 @@ var restoreScenarios = map[string]restoreScenario{
 		rolledBack: founders, restored: founders, later: successorNodes, starts: [][]int{successors, founders}, expectedStates: "AAANNNN",
 		resetsLaterNodes: true,
 	},
+	"command also on a later node that starts last": {
+		rolledBack: founders, restored: []int{0, 1, 2, 3}, later: replacementNode, starts: [][]int{founders, {3}}, expectedStates: "AAAF",
+	},
+	"command also on a later node that starts first": {
+		rolledBack: founders, restored: []int{0, 1, 2, 3}, later: replacementNode, starts: [][]int{{3}, founders}, expectedStates: "AAAF",
+	},
+	"command also on a later majority": {
+		rolledBack: founders, restored: []int{0, 1, 2, 3, 4, 5, 6}, later: successorNodes, starts: [][]int{founders, successors}, expectedStates: "AAAFFFF",
+	},
+	"command on a late founder without its backup": {
+		rolledBack: []int{0, 1}, restored: founders, trustsCopies: true, starts: [][]int{{0, 1}, {2}}, expectedStates: "AAF",
+	},
 	"command omitted on one node": {image: filesOnNewMachine, rolledBack: founders, restored: []int{0, 1}, starts: [][]int{founders}, expectedStates: "UUU"},
 	"mistaken command on one node": {
 		restored: []int{0}, running: []int{1, 2}, servesThroughout: true, starts: [][]int{{0}, {0}}, expectedStates: "UAA", expectsLaterKey: true,
@@ -130,10 +141,6 @@ var restoreScenarios = map[string]restoreScenario{
 	"abandoned restore beside successors": {
 		rolledBack: founders, restored: []int{0}, later: successorNodes, running: successors, servesThroughout: true,
 		starts: [][]int{{0}, {1}, {2}}, expectedStates: "UFFAAAA", expectsLaterKey: true,
-	},
-	"clone at the former addresses": {
-		rolledBack: founders, restored: founders, isClone: true, later: successorNodes, running: successors, servesThroughout: true,
-		starts: [][]int{founders}, expectedStates: "AAAAAAA",
 	},
 
 	"no command, one snapshot":          {rolledBack: []int{0}, running: []int{1, 2}, servesThroughout: true, starts: [][]int{{0}}, expectedStates: "NAA", expectsLaterKey: true},
@@ -250,7 +257,7 @@ func (r *restoreRun) rollBackNodes() {
 	}
 	visitIndexes(func(index int) { cluster.GetClock(index).StepWall(-r.clockOffset) }, founders...)
 	visitIndexes(func(index int) { cluster.RestoreDisk(index, backups[index]) }, r.rolledBack...)
-	cluster.RunRestore(node.RestoreOptions{IsClone: r.isClone}, r.restored...)
+	cluster.RunRestore(node.RestoreOptions{}, r.restored...)
 	if r.resetsLaterNodes {
 		visitIndexes(cluster.RunReset, successors...)
 	}
@@ -380,9 +387,6 @@ func (r *restoreRun) checkServedHistory() {
 		assert.True(r.t, r.hasKey(client, key), key)
 	}
 	assert.False(r.t, r.hasKey(client, laterKey))
-	if _, err := r.oldClient.Get(r.t.Context(), testGroup, []byte(laterKey)); r.isClone {
-		assert.NoError(r.t, err)
-	} else {
-		assert.ErrorIs(r.t, err, kvclient.ErrStateLost)
-	}
+	_, err := r.oldClient.Get(r.t.Context(), testGroup, []byte(laterKey))
+	assert.ErrorIs(r.t, err, kvclient.ErrStateLost)
 }

@@ -198,6 +198,10 @@ func TestCloneRunsBesideItsOriginal(t *testing.T) {
 		for index, address := range addresses {
 			_, err := node.Restore(disks[index].BuildOfflineConfig(), node.RestoreOptions{RestoreID: 1, IsClone: true})
 			require.NoError(t, err)
+			cluster.StopNode(0)
+			_, err = startUnmanagedNode(cluster, disks[index], cluster.GetNodeName(0))
+			require.ErrorContains(t, err, "a clone cannot run at node0")
+			cluster.RestartNode(0)
 			copied, err := startUnmanagedNode(cluster, disks[index], address, slices.Concat(addresses, cluster.ListAddresses())...)
 			require.NoError(t, err)
 			t.Cleanup(func() { assert.NoError(t, copied.Close()) })
@@ -254,6 +258,31 @@ func TestRestoreOfImagesFromDifferentTimesFencesTheOlderOne(t *testing.T) {
 	})
 }
 
+func TestRestoreOfAcceptedMixedImagesContinuesFromTheLatestLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{})
+		requireSameStores, client := recordNodeIDs(t, cluster), cluster.NewClient()
+		var images []*testcluster.Disk
+		for index, value := range []string{"first", "second", "latest"} {
+			cluster.TransferLeadership(testGroup, index)
+			putValue(t, client, value)
+			time.Sleep(time.Second)
+			images = append(images, cluster.CopyDisk(index))
+		}
+		visitIndexes(cluster.StopNode, founders...)
+		visitIndexes(func(index int) { cluster.RestoreDisk(index, images[index]) }, founders...)
+		cluster.RunRestore(node.RestoreOptions{AcceptsMixedImages: true}, founders...)
+		visitIndexes(cluster.RestartNode, 0, 1)
+		requireUnavailable(t, cluster.NewClient())
+		cluster.RestartNode(2)
+		assert.Equal(t, "latest", getValue(t, cluster.NewClient()))
+		time.Sleep(30 * time.Second)
+		requireSameStores()
+		cluster.CrashNode(2)
+		assert.Equal(t, "latest", getValue(t, cluster.NewClient()))
+	})
+}
+
 func TestRestoreCanBeRepeatedAndCorrected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{})
@@ -266,7 +295,8 @@ func TestRestoreCanBeRepeatedAndCorrected(t *testing.T) {
 		visitIndexes(cluster.StopNode, 0, 1, 2)
 		restoreID := cluster.RunRestore(node.RestoreOptions{}, 0, 1)
 		cluster.RestoreDisk(0, cluster.CopyDisk(0)) // A power loss keeps only the synced writes.
-		assert.Equal(t, restoreID, cluster.RunRestore(node.RestoreOptions{}, 0))
+		assert.NotEqual(t, restoreID, cluster.RunRestore(node.RestoreOptions{}, 1), "a backup of the restored store must not reuse its ID")
+		cluster.RunRestore(node.RestoreOptions{RestoreID: restoreID}, 1)
 		assert.NotEqual(t, restoreID, cluster.RunRestore(node.RestoreOptions{}, 2))
 		visitIndexes(cluster.RestartNode, 0, 1, 2)
 		requireUnavailable(t, cluster.NewClient())

@@ -104,11 +104,10 @@ func (i *instance) closeAdoptingConnections() {
 
 // awaitRestoredCluster makes a restored store adoptable once its cluster serves.
 func (i *instance) awaitRestoredCluster(m *member) error {
-	restore := i.identity.GetRecord().Restore
-	if restore == nil || restore.HasServed {
+	if !i.identity.IsRestoring() {
 		return nil
 	}
-	i.config.Logger.Info("waiting for a majority of the restored nodes: if this node was restored by mistake, run 'nereid node reset' on it", "restore_id", ID(restore.RestoreId))
+	i.config.Logger.Info("waiting for a majority of the restored nodes: if this node was restored by mistake, run 'nereid node reset' on it", "restore_id", ID(i.identity.GetRecord().Restore.RestoreId))
 	if err := i.pollUntil(func() bool { return m.isSystemRangeServing(i.lifetime) }); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,6 +61,20 @@ func InheritCounters(db *engine.Engine, counters map[uint64]*wire.WriteCounter) 
 			}
 		}
 		return nil
+	})
+}
+
+// ForgetPeerCounters deletes the stored counters of the peers, which then cannot reveal their old disks. No Host may use db.
+func ForgetPeerCounters(db *engine.Engine) error {
+	counters, err := readCounters(db, peerKeyPrefix)
+	if err != nil {
+		return err
+	}
+	return db.WriteBatch(engine.Sync, func(batch *engine.Batch) (err error) {
+		for nodeID := range counters {
+			err = errors.Join(err, batch.Delete(encodeCounterKey(peerKeyPrefix, nodeID)))
+		}
+		return err
 	})
 }
 

@@ -78,7 +78,7 @@ const (
 	Fence_OUTDATED Fence_Kind = 0
 	// A restore has replaced the cluster of a SUPERSEDED store.
 	Fence_SUPERSEDED Fence_Kind = 1
-	// DISCARDED is SUPERSEDED by a restore in disk format 3, which kept the cluster ID.
+	// A DISCARDED store has a history that a restore has discarded, but the cluster ID of the restored nodes.
 	Fence_DISCARDED Fence_Kind = 2
 )
 
@@ -139,6 +139,9 @@ type Greeting struct {
 	SenderCounter *WriteCounter `protobuf:"bytes,6,opt,name=sender_counter,json=senderCounter,proto3" json:"sender_counter,omitempty"`
 	// adopts_cluster_id is set by a client that will keep the cluster ID of the first active node.
 	AdoptsClusterId bool `protobuf:"varint,7,opt,name=adopts_cluster_id,json=adoptsClusterId,proto3" json:"adopts_cluster_id,omitempty"`
+	// is_restored says that a command has moved the sender's store to cluster_id. is_restoring adds that it has yet to see that cluster serve.
+	IsRestored  bool `protobuf:"varint,13,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	IsRestoring bool `protobuf:"varint,14,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	// is_active lets a client adopt cluster_id.
 	IsActive bool `protobuf:"varint,8,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
 	// expects_greeting says that another pair precedes the frames.
@@ -147,6 +150,8 @@ type Greeting struct {
 	Refusal string `protobuf:"bytes,10,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// is_superseded accompanies refusal. It says that a restore has replaced the client's cluster.
 	IsSuperseded bool `protobuf:"varint,11,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// is_discarded accompanies refusal. It says that the client's store is later than the backup from which the cluster serves.
+	IsDiscarded bool `protobuf:"varint,15,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	// original_cluster_id is the ID with which the cluster was created. A restore keeps it.
 	OriginalClusterId uint64 `protobuf:"fixed64,12,opt,name=original_cluster_id,json=originalClusterId,proto3" json:"original_cluster_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -232,6 +237,20 @@ func (x *Greeting) GetAdoptsClusterId() bool {
 	return false
 }
 
+func (x *Greeting) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
+}
+
+func (x *Greeting) GetIsRestoring() bool {
+	if x != nil {
+		return x.IsRestoring
+	}
+	return false
+}
+
 func (x *Greeting) GetIsActive() bool {
 	if x != nil {
 		return x.IsActive
@@ -256,6 +275,13 @@ func (x *Greeting) GetRefusal() string {
 func (x *Greeting) GetIsSuperseded() bool {
 	if x != nil {
 		return x.IsSuperseded
+	}
+	return false
+}
+
+func (x *Greeting) GetIsDiscarded() bool {
+	if x != nil {
+		return x.IsDiscarded
 	}
 	return false
 }
@@ -544,7 +570,7 @@ var File_internal_net_wire_identity_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_identity_proto_rawDesc = "" +
 	"\n" +
-	" internal/net/wire/identity.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/replication.proto\"\xf2\x03\n" +
+	" internal/net/wire/identity.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/replication.proto\"\xd9\x04\n" +
 	"\bGreeting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -553,12 +579,16 @@ const file_internal_net_wire_identity_proto_rawDesc = "" +
 	"\x10receiver_counter\x18\x04 \x01(\v2\x19.nereid.wire.WriteCounterR\x0freceiverCounter\x12)\n" +
 	"\x10receiver_address\x18\x05 \x01(\tR\x0freceiverAddress\x12@\n" +
 	"\x0esender_counter\x18\x06 \x01(\v2\x19.nereid.wire.WriteCounterR\rsenderCounter\x12*\n" +
-	"\x11adopts_cluster_id\x18\a \x01(\bR\x0fadoptsClusterId\x12\x1b\n" +
+	"\x11adopts_cluster_id\x18\a \x01(\bR\x0fadoptsClusterId\x12\x1f\n" +
+	"\vis_restored\x18\r \x01(\bR\n" +
+	"isRestored\x12!\n" +
+	"\fis_restoring\x18\x0e \x01(\bR\visRestoring\x12\x1b\n" +
 	"\tis_active\x18\b \x01(\bR\bisActive\x12)\n" +
 	"\x10expects_greeting\x18\t \x01(\bR\x0fexpectsGreeting\x12\x18\n" +
 	"\arefusal\x18\n" +
 	" \x01(\tR\arefusal\x12#\n" +
-	"\ris_superseded\x18\v \x01(\bR\fisSuperseded\x12.\n" +
+	"\ris_superseded\x18\v \x01(\bR\fisSuperseded\x12!\n" +
+	"\fis_discarded\x18\x0f \x01(\bR\visDiscarded\x12.\n" +
 	"\x13original_cluster_id\x18\f \x01(\x06R\x11originalClusterId\"\xbd\x01\n" +
 	"\x05Fence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +

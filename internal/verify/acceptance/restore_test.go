@@ -135,14 +135,15 @@ func TestRestoreProcedure(t *testing.T) {
 
 func TestCloneOnTheSameMachinesChangesNoCredentialOfItsOriginal(t *testing.T) {
 	t.Parallel()
-	d := deployCluster(t, "")
+	d := deployCluster(t, "engine_directory = \"engine\"\n")
 	d.joinMachine("worker", "worker")
-	d.backUpNodes()
-	d.runScript(`mkdir clone; tar -C clone -xf backup.tar`)
+	d.stopNodes()
+	d.runScript(`cp -a data clone; cp -a engine clone-engine`)
+	d.startNodes()
 	addresses := []string{chooseAddress(), chooseAddress(), chooseAddress()}
 	addressList := strings.Join(addresses, ",")
 	for index, address := range addresses {
-		location := fmt.Sprintf(" --config node%d/node.toml --data-directory node%[1]d/clone", index)
+		location := fmt.Sprintf(" --config node%d/node.toml --data-directory node%[1]d/clone --engine-directory node%[1]d/clone-engine", index)
 		d.run("", "node restore --clone --restore-id 0000000000000001"+location)
 		startDaemon(t, d.directory, strings.Fields("node --listen-address "+address+" --join "+addressList+location)...)
 	}
