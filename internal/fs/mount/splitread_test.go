@@ -41,7 +41,10 @@ func TestReadThatHasBegunToReturnNeedsNoCluster(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(fileSystem.Close)
 	mountPoint := mount.StartIntercepted(t, fileSystem, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
-		return readObserver{handler, sync.OnceFunc(func() { cluster.Network.Isolate(client.Name) })}
+		return readObserver{handler, sync.OnceFunc(func() {
+			cluster.Network.Isolate(client.Name)
+			mount.HoldStalledReadBudget(t, handler)
+		})}
 	})
 	defer cluster.Heal()
 	content := readAt(t, openFile(t, mountPoint+"/file", unix.O_RDWR), len(data)+mebibyte, 0)
