@@ -1,5 +1,7 @@
 # K14 and K15: what the mount cannot observe or prevent in the kernel
 
+This describes the design before the [mapping inode](../design/mapping-inode.md) and the [read gate and size cache](../design/size-cache.md). The [known issues](../../docs/known-issues.md) have what remains.
+
 **Found in** the journal. Both stay open.
 
 **K14.** The mount presumed after 10 ms to 1 s that the kernel had applied a reply. The request of the next holder of the inode lock now proves that, and so does the mount's own acquisition of that lock. A timeout must remain: the holder can be waiting for the mount in a permission check, whose `GETATTR` does not show the lock. Since [T53](t53-stalled-mount-loses-stores.md), these timeouts omit the pauses of the mount, and that of a `SETATTR` also requires that its thread has run. So does the 10 ms of a write since [T90](t90-late-raise-exposes-zeros.md). A single thread that stalls for as long, while the rest of the mount runs, still defeats them.

@@ -1,5 +1,7 @@
 # K21: `FIONREAD` and `AT_STATX_DONT_SYNC` gave 2^62 for a tailed file
 
+**Fixed** by the [read gate and size cache](../design/size-cache.md). The rest describes the design before them.
+
 **Found in** the documents.
 
 **Cause.** After four appends, a mount that only read a file inflated its cached size and ended its subscription, so that the appenders need not wait for it.

@@ -1,5 +1,7 @@
 # N15: a writeback replaced confirmed appends with zeros
 
+**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+
 **Found by** an independent test of the mount. A process stored to byte 0 of a mapping while another mount appended. 374 to 387 of 1,000 appends became zeros.
 
 **Cause.** A page could be read between the drop of the pages and the raise of the cached size, so it held bytes beyond that size. The kernel zeroes those in place: at a writeback (`iomap_writeback_handle_eof`), and after a reply that changes the size (`truncate_pagecache` in `fuse_change_attributes_i` and `fuse_do_setattr`, and `truncate_pagecache_range` for a growing `SETATTR`). After the raise, the next writeback took the zeros for stores.

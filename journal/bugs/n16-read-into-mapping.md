@@ -1,5 +1,7 @@
 # N16: bytes that `read` put into a shared mapping were lost
 
+This describes the design before the [mapping inode](../design/mapping-inode.md) and the [read gate and size cache](../design/size-cache.md). The [known issues](../../docs/known-issues.md) have what remains.
+
 **Found by** an independent test of the mount, and by Java's `FileChannel.read` into a `MappedByteBuffer`. Pages of the output were zeros, and no call failed.
 
 **Cause.** A direct read pins its buffer before the request (`fuse_get_user_pages`), and the reply fills those pages. `invalidate_inode_pages2_range` removes a pinned page from the page cache. The mount does that at each refresh, and the kernel at each `mmap` (`fuse_file_mmap`) and write, so making the mount's own drops wait would not suffice.

@@ -1,5 +1,7 @@
 # N21: `copy_file_range` undid stores to other bytes of a page
 
+**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+
 **Found by** an independent test of the mount. About 3% of the stores were lost.
 
 **Cause.** After a successful reply, `__fuse_copy_file_range` discards every page that the copy touches, dirty or not. Its comment admits the loss.

@@ -1,5 +1,7 @@
 # N31 and N36: a truncation deadlocked with a dirty page, or failed a page read
 
+**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+
 **Found by** an independent test of the mount and by real programs (N31), and in a recorded history (N36).
 
 **Cause.** From before its request until its reply, `fuse_do_setattr` holds back the inode's writebacks and makes the kernel discard every other size.

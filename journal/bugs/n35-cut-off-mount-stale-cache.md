@@ -1,5 +1,7 @@
 # N34, N35, K12 and K45: an expired cache was not safe in time
 
+**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+
 **Found by** an independent test of the mount (N35), in a recorded history (N34), in the documents (K12), and by a run of the race detector that hung with 4,196 threads (K45). After a change had returned, a mount that was cut off or had lost a leader still served old pages or an old size.
 
 **Causes.**

@@ -1,5 +1,7 @@
 # N36: a splice beside `fallocate` gave `EIO` after a short outage
 
+This describes the design before the [mapping inode](../design/mapping-inode.md) and the [read gate and size cache](../design/size-cache.md). The [known issues](../../docs/known-issues.md) have what remains.
+
 **Found by** an independent test of [the first fix](n31-truncation-deadlock.md).
 
 **Cause.** A read of the last page must lower the inflated size, which the kernel refuses during an extending `fallocate`. That call waited for the read, to drop its page. The read failed after 1 s.

@@ -1,5 +1,7 @@
 # T138: a cut-off mount with hundreds of dirty files shows stale pages
 
+**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+
 **Found by** an independent test of the mount. With four dirty pages in each of 400 files, on four shared cores, 155 to 261 mappings were stale for up to 0.6 s after remote writes had returned. Before the fix of T89 it was 0 to 71, for up to 0.08 s.
 
 **Cause.** The expiries of all files take longer than the writers wait. T89's fix polls each blocked invalidation and starts a second one, which took the processors from the files that had not had their first. A build without it showed none in three outages.

@@ -1,5 +1,7 @@
 # T165: `cp` copied zeros from a file with dirty mapped pages
 
+**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+
 **Found by** an independent test of the mount. A process extended a file and stored to its mapping. `cp` and `tar -S` on the same mount then copied only zeros.
 
 **Cause.** The kernel writes dirty pages back before a direct read, but not before `SEEK_DATA` or `stat`. The mount answered both from the committed extents.

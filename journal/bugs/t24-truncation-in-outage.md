@@ -1,5 +1,7 @@
 # T24: a truncation with a dirty page gave `EIO` in a short outage
 
+**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+
 **Found by** an independent test of the fixes. `ftruncate` failed about 1.5 s into a cut-off of 2.5 s.
 
 **Cause.** An expiry must take the pages from the mappings before the writers stop waiting. `fuse_do_setattr` holds back every writeback until its reply, so [N35's fix](n35-cut-off-mount-stale-cache.md) failed the truncation.

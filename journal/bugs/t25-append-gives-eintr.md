@@ -1,5 +1,7 @@
 # T25: an append gave `EINTR` after an outage
 
+**Fixed** by the [read gate and size cache](../design/size-cache.md). The rest describes the design before them.
+
 **Found by** an independent test of the fixes, with `fdopen`, and by the soak, after a pause of a mount and after an outage of 36 s.
 
 **Cause.** The kernel takes an append's offset from the cached size, which a cut-off mount inflates. The mount blocks appends by holding the inode lock, but releases that after 25 s, can lose the race for it, and cannot foresee `fcntl`. An append that got past failed with `EINTR`, because the kernel would derive the file position from its offset.

@@ -1,5 +1,7 @@
 # T82: after a partition, `sendfile` ended before acknowledged bytes
 
+**Fixed** by the [read gate and size cache](../design/size-cache.md). The rest describes the design before them.
+
 **Found by** an independent test of the fixes: 4 or 5 times in 10 to 16 partitions, for 5 to 30 ms each. The release has it too.
 
 **Causes.** Each lowered the inflated size below a change whose writer had not waited for the mount.

@@ -1,5 +1,7 @@
 # T85: an uninspectable caller's copy was refused although nothing was mapped
 
+**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+
 **Found by** an independent test of the last fix of [N21](n21-copy-range-loses-stores.md), which caused it.
 
 **Cause.** The mount learns of no mapping or unmapping by such a caller, so it takes any page of a file that is open with `O_RDWR` for one that may be dirty. It must then leave the copy to `WRITE` requests, and it refused one that needs several.

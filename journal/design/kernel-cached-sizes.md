@@ -1,5 +1,7 @@
 # The kernel's cached file size
 
+The [mapping inode](mapping-inode.md) and the [size cache](size-cache.md) have replaced the kernel side of this design.
+
 All figures are from Linux 7.3 on a shared VM. Counts are stale results in 1,500 checks.
 
 [page-cache.md](page-cache.md) continues this entry. The mount now checks the result of its own `fstat` instead of making two, and falls back to `/proc/TID/fd` without the capability.

@@ -1,5 +1,7 @@
 # Mappings and the page cache
 
+The [mapping inode](mapping-inode.md) and the [size cache](size-cache.md) have replaced the kernel side of this design.
+
 ## Problem
 
 Direct I/O keeps `read` fresh, but mappings, programs and `sendfile` use the page cache. They,

@@ -21,15 +21,17 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
 	"munmap_leaves_remote_mapping_stale": "T57",
-	"truncation_zeroes_splice":           "K14",
-	"outage_shortens_mapped_file":        "T82",
-	"own_open_breaks_lease":              "T91",
-	"many_dirty_files_stay_stale":        "T138",
 	"stopped_mount_stale_mapping":        "K15",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
 var fixedBugIDs = map[string]string{
+	"truncation_zeroes_splice":                        "K14",
+	"outage_shortens_mapped_file":                     "T82",
+	"own_open_breaks_lease":                           "T91",
+	"many_dirty_files_stay_stale":                     "T138",
+	"stopped_mount_stale_splice":                      "K15",
+	"chmod_and_seek_stall_appends":                    "G10",
 	"rewritten_rows_overrun_reserve":                  "K32",
 	"rewritten_rows_overrun_reserve TRIGGER=truncate": "K32",
 	"slow_reader_fails_appends":                       "T139",

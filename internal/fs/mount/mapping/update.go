@@ -18,6 +18,8 @@ const (
 	// maxSpanLength bounds the bytes whose extents one read returns, and maxScanCount the concurrent reads of an update.
 	maxSpanLength = 64 << 20
 	maxScanCount  = 8
+	// stalledStepDuration exceeds the usual duration of a step that needs only the cluster.
+	stalledStepDuration = 20 * time.Millisecond
 	// An update counts as blocked after maxStepDuration without progress, or after maxUpdateDuration.
 	maxStepDuration   = time.Second
 	maxUpdateDuration = 8 * time.Second
@@ -76,10 +78,11 @@ func (f *mappedFile) IsBlocked() bool {
 	return !f.updateStartTime.IsZero() && (time.Since(f.updateProgressTime) > maxStepDuration || time.Since(f.updateStartTime) > maxUpdateDuration)
 }
 
-func (f *mappedFile) isUpdating() bool {
+// isUpdateStalled reports whether an update may be waiting for the reply to a writeback.
+func (f *mappedFile) isUpdateStalled() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return !f.updateStartTime.IsZero()
+	return !f.updateStartTime.IsZero() && time.Since(f.updateProgressTime) > stalledStepDuration
 }
 
 func (f *mappedFile) setUpdateStartTime(startTime time.Time) {

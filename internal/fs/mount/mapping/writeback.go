@@ -67,7 +67,7 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 	}
 	isDropping := func() bool { return f.server.dropCount.Load() > 0 }
 	if waitUnless(retrieved, func() bool { return f.isStoringAny(ambiguousPages) }) && waitUnless(committed, isDropping) {
-		waitUnless(f.getLastPublication(), func() bool { return isDropping() || f.isUpdating() })
+		waitUnless(f.getLastPublication(), func() bool { return isDropping() || f.isUpdateStalled() })
 	}
 }
 

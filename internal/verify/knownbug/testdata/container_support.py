@@ -31,7 +31,7 @@ def enter_pod(uses_user_namespace: bool) -> None:
 
 
 def start_mount(cluster: Cluster, name: str, uses_pid_namespace: bool) -> Path:
-    """Returns the mount point of a new mount with default flags. enter_pod must precede it.
+    """Returns the mount point of a new mount. enter_pod must precede it.
 
     With uses_pid_namespace, the mount is a sidecar container: this process is outside its PID namespace.
     """
@@ -41,9 +41,10 @@ def start_mount(cluster: Cluster, name: str, uses_pid_namespace: bool) -> Path:
     check_result(libc.mount(bytes(volume), bytes(volume), None, 4096, None), "mount")
     check_result(libc.mount(None, bytes(volume), None, MS_SHARED, None), "mount")
     prefix = ["unshare", "--pid", "--fork", "--mount-proc", "--propagation=unchanged"] if uses_pid_namespace else []
+    flags = ["--config", cluster.directory / "client.toml", *(["--allow-split-calls"] if uses_pid_namespace else [])]
     log_path = volume / "mount.log"
     with log_path.open("w") as log:
-        subprocess.Popen([*prefix, cluster.binary_path, "mount", "--config", cluster.directory / "client.toml", mount_point], stdout=log, stderr=log)
+        subprocess.Popen([*prefix, cluster.binary_path, "mount", *flags, mount_point], stdout=log, stderr=log)
     deadline = time.monotonic() + 30
     while "msg=ready" not in log_path.read_text():
         if time.monotonic() > deadline:
