@@ -64,7 +64,14 @@ func (t *proberTable) waitForLeader(ctx context.Context, descriptor *wire.RangeD
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if running.waiterCount--; running.waiterCount == 0 {
-		t.removeProberLocked(descriptor.RangeId, running)
+		// Reads that retry at a follower return soon. A new prober would count its attempts from 0, and delay HasBlockedCall.
+		time.AfterFunc(followerRetryInterval/2, func() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			if running.waiterCount == 0 {
+				t.removeProberLocked(descriptor.RangeId, running)
+			}
+		})
 	}
 	return running.lastError
 }
