@@ -234,17 +234,18 @@ func TestOpenTransactionEvacuatesItsRelocatedChunks(t *testing.T) {
 	})
 }
 
-func TestLargestTransactionCommitsWhenEveryStripeIsRelocated(t *testing.T) {
+func TestLongTransactionStopsRelocatingAndCommits(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.relocateEveryStripe()
 		transaction := f.store.Begin(f.inode)
-		const firstOffset = content.MaxFileSize / 2
-		for index := range int64(content.MaxTransactionIntervalCount) {
+		const firstOffset, intervalCount = content.MaxFileSize / 2, 2500
+		for index := range int64(intervalCount) {
 			require.NoError(t, transaction.WriteAt(f.ctx, []byte{1}, firstOffset+index*schema.StripeSize))
 		}
 		result, err := transaction.Commit(f.ctx)
 		require.NoError(t, err)
-		assert.EqualValues(t, content.MaxTransactionIntervalCount, result.Header.GetField(wire.ExtentFieldCoveredBytes))
+		assert.EqualValues(t, intervalCount, result.Header.GetField(wire.ExtentFieldCoveredBytes))
 		assert.Positive(t, f.store.GetStagedBytes().Relocated)
+		assert.Less(t, f.store.GetStagedBytes().Relocated, int64(intervalCount))
 	})
 }
