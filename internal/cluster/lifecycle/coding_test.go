@@ -52,8 +52,15 @@ func (f *fixture) createChunkFiles(count int) (files []*chunkFile) {
 	fileSystem, err := fs.Open(f.t.Context(), fs.Config{KV: f.NewClient()})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { fileSystem.Close() })
-	for range count {
-		file, _, err := fileSystem.Create(f.t.Context(), superuser, fs.RootInode, rand.Text(), syscall.O_RDWR, 0o644)
+	// Files that are created closed stay in the range of the root, of which the tests keep a replica.
+	names := make([]string, count)
+	for index := range names {
+		names[index] = rand.Text()
+		_, err := fileSystem.MakeNode(f.t.Context(), superuser, fs.RootInode, names[index], syscall.S_IFREG|0o644, 0)
+		require.NoError(f.t, err)
+	}
+	for _, name := range names {
+		file, _, err := fileSystem.OpenPath(f.t.Context(), superuser, "/"+name, syscall.O_RDWR, 0)
 		require.NoError(f.t, err)
 		files = append(files, &chunkFile{file, make([]byte, chunkFileBytes)})
 		require.NoError(f.t, files[len(files)-1].overwriteContent(f.t.Context()))
