@@ -25,7 +25,28 @@ for _ in sys.stdin:
 // A fault that races with a drop of its page needs that: the kernel repeats it with the mmap_lock
 // held until the reply, and a mount in the same process can need that lock to allocate memory.
 func startMappedReader(t *testing.T, path string, length int) (readBytes func() []byte) {
-	command := exec.Command("python3", "-c", mappedReaderProgram, path, strconv.Itoa(length))
+	return startMappingProgram(t, mappedReaderProgram, length, path, strconv.Itoa(length))
+}
+
+const mappedWriterProgram = `
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+print(flush=True)
+for _ in sys.stdin:
+    mapping[:] = b"!" * len(mapping)
+    print(flush=True)
+`
+
+// startMappedWriter maps path in another process, which fills it with '!' at each call of storeBytes.
+// A store that races with a writeback needs that, because it waits with the mmap_lock held.
+func startMappedWriter(t *testing.T, path string) (storeBytes func()) {
+	runStep := startMappingProgram(t, mappedWriterProgram, 1, path)
+	return func() { runStep() }
+}
+
+// startMappingProgram runs a Python program that prints an empty line, and then length bytes for each line of its input.
+func startMappingProgram(t *testing.T, program string, length int, arguments ...string) (runStep func() []byte) {
+	command := exec.Command("python3", append([]string{"-c", program}, arguments...)...)
 	command.Stderr = t.Output()
 	input, err := command.StdinPipe()
 	require.NoError(t, err)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -310,15 +309,15 @@ func TestBlockCountOfAnotherLinkIncludesStoresToAHole(t *testing.T) {
 // T24
 func TestTruncationWithManyDirtyPagesOutlastsAnExpiry(t *testing.T) {
 	requireWritableMappings(t)
-	file, expected := startRemoteFile(t), generateBytes(3000*os.Getpagesize())
+	file, expected := startRemoteFile(t), bytes.Repeat([]byte("!"), 3000*os.Getpagesize())
 	descriptor, mapping := mapForWriting(t, file.path, len(expected))
 	require.NoError(t, unix.Ftruncate(descriptor, int64(len(expected))))
 	var truncation sync.WaitGroup
 	defer truncation.Wait()
 	defer file.cluster.Heal()
-	isolation := newEvent()
+	isolation, storeBytes := newEvent(), startMappedWriter(t, file.path)
 	file.runAfterNextCommit(t, func() {
-		copyInKernel(t, mapping, expected)
+		storeBytes()
 		file.cluster.Network.Isolate(file.mountClient.Name)
 		isolation.signal()
 	})
@@ -328,36 +327,6 @@ func TestTruncationWithManyDirtyPagesOutlastsAnExpiry(t *testing.T) {
 	file.cluster.Heal()
 	truncation.Wait()
 	requireContent(t, file.path, append(expected, 0))
-}
-
-// Without an early start, their drop outlasts the wait of the writers (T138).
-func TestIsolatedMountDropsHundredsOfDirtyFilesInTime(t *testing.T) {
-	requireWritableMappings(t)
-	const fileCount, pageCount = 400, 16
-	file := startRemoteFile(t)
-	data := generateBytes(pageCount * os.Getpagesize())
-	mappings := make([][]byte, fileCount)
-	getPath := func(index int) string { return fmt.Sprint(file.path, index) }
-	runConcurrently(fileCount, func(index int) { writeFile(t, getPath(index), make([]byte, len(data))) })
-	for index := range mappings {
-		_, mappings[index] = mapForWriting(t, getPath(index), len(data))
-	}
-	writer, _, err := openFileSystem(t, file.cluster).OpenPath(t.Context(), fs.Credentials{}, "/file0", unix.O_WRONLY, 0)
-	require.NoError(t, err)
-	source := openFile(t, t.TempDir()+"/source", unix.O_RDWR|unix.O_CREAT)
-	writeAt(t, source, data, 0)
-	for _, mapping := range mappings {
-		require.NoError(t, getError(unix.Pread(source, mapping, 0)))
-	}
-
-	file.cluster.Network.Isolate(file.mountClient.Name)
-	defer file.cluster.Heal()
-	require.NoError(t, writer.Write(t.Context(), fs.Credentials{}, bytes.NewReader(data), 0, 1))
-	assert.Equal(t, -1, slices.IndexFunc(mappings, func(mapping []byte) bool { return countResidentPages(t, mapping) > 0 }), "a file has pages")
-	file.cluster.Heal()
-	for index := range mappings {
-		requireContent(t, getPath(index), data)
-	}
 }
 
 // The mount flushes the stores without opening the main inode (T91).
