@@ -21,6 +21,7 @@ var openDevices = struct {
 
 func openDevice() (int, error) {
 	listPollerDescriptors()
+	startInitialThreads()
 	openDevices.Lock()
 	defer openDevices.Unlock()
 	descriptor, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)

@@ -1,8 +1,14 @@
 package fusedev
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+)
 
-const maxIdleThreadCount = 64
+const (
+	initialThreadCount = 4
+	maxIdleThreadCount = 64
+)
 
 // pooledCall is a call of RunPooled.
 type pooledCall struct {
@@ -23,24 +29,42 @@ func RunPooled(function func() error) error {
 	select {
 	case idleThreads <- call:
 	default:
-		go func() {
-			if err := RunIsolated(func() error { return servePooledCalls(call) }); err != nil {
-				call.result <- err
-			}
-		}()
+		select {
+		case idleThreads <- call:
+		case err := <-startPooledThread():
+			return err
+		}
 	}
 	return <-call.result
 }
 
-func servePooledCalls(call pooledCall) error {
+// startInitialThreads precedes the first mount. A later thread first closes its copies of the process's descriptors on that
+// mount. On older kernels that needs their inode locks, whose holders can be waiting for a pooled call.
+var startInitialThreads = sync.OnceFunc(func() {
+	for range initialThreadCount {
+		startPooledThread()
+	}
+})
+
+// startPooledThread returns a channel that gets the error if the thread cannot start.
+func startPooledThread() <-chan error {
+	failure := make(chan error, 1)
+	go func() {
+		if err := RunIsolated(servePooledCalls); err != nil {
+			failure <- err
+		}
+	}()
+	return failure
+}
+
+func servePooledCalls() error {
 	dropInheritedFiles()
-	for {
-		call.result <- call.function()
-		if idleThreadCount.Add(1) > maxIdleThreadCount {
-			idleThreadCount.Add(-1)
+	defer idleThreadCount.Add(-1)
+	for idleThreadCount.Add(1); ; {
+		call := <-idleThreads
+		idleThreadCount.Add(-1)
+		if call.result <- call.function(); idleThreadCount.Add(1) > maxIdleThreadCount {
 			return nil
 		}
-		call = <-idleThreads
-		idleThreadCount.Add(-1)
 	}
 }
