@@ -59,6 +59,8 @@ type Config struct {
 	CacheBytes int64
 	// RequiresCode makes staging fail with chunkclient.ErrNotCoded instead of falling back to the replicated space.
 	RequiresCode bool
+	// IsBackground makes the staged chunks yield to those of clients at each node.
+	IsBackground bool
 	Relocation   Relocation
 }
 
@@ -84,7 +86,11 @@ type Store struct {
 
 // New returns a Store. The caller must Close it before it closes config.KV.
 func New(config Config) *Store {
-	chunks := chunkclient.New(config.KV)
+	newChunkClient := chunkclient.New
+	if config.IsBackground {
+		newChunkClient = chunkclient.NewBackgroundClient
+	}
+	chunks := newChunkClient(config.KV)
 	store := &Store{
 		chunks:           chunks,
 		kv:               config.KV,

@@ -57,9 +57,9 @@ type recodeState struct {
 type stripeSet map[uint64]*recodeState
 
 func runRecoder(ctx context.Context, config Config) {
-	store := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache, StagingBytes: schema.StripeSize, Relocation: content.RelocateNever})
+	store := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache, StagingBytes: schema.StripeSize, Relocation: content.RelocateNever, IsBackground: true})
 	defer store.Close()
-	codedStore := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache, StagingBytes: 2 * schema.ChunkSize, RequiresCode: true})
+	codedStore := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache, StagingBytes: 2 * schema.ChunkSize, RequiresCode: true, IsBackground: true})
 	defer codedStore.Close()
 	r := &recoder{config: config, store: store, codedStore: codedStore, candidates: map[uint64]stripeSet{}}
 	for clock.Sleep(ctx, recodeInterval) {

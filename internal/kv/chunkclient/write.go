@@ -77,7 +77,7 @@ func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, re
 		if err != nil {
 			transfer.cancel()
 		} else {
-			c.finishTransfer(transfer, target.nodeID, int64(reference.GetStoredLength()))
+			c.finishTransfer(transfer, target.nodeID, int64(buffer.GetCapacity(reference.GetStoredLength())))
 		}
 	}
 	return err

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// routeCheckInterval is the period at which a slow bulk call looks for a new leader.
+	// routeCheckInterval is the first period after which a slow bulk call looks for a new leader.
 	routeCheckInterval = 250 * time.Millisecond
 	// followerTimeout is how long a bulk call waits for a follower before it turns to the leader.
 	followerTimeout = 500 * time.Millisecond
@@ -49,7 +49,7 @@ func (c *Client) GetPressure(nodeID uint64) *wire.Pressure {
 }
 
 // cancelIfSlowFollower returns a context that ends once followerTimeout has
-// passed and another node than nodeID leads the range of group.
+// passed and another node than nodeID leads the range of group and is not saturated.
 //
 // A node with a slow disk gives up its leadership, but cannot say so to a bulk
 // call that waits for that disk. A call to the leader is never canceled, so
@@ -57,12 +57,14 @@ func (c *Client) GetPressure(nodeID uint64) *wire.Pressure {
 func (c *Client) cancelIfSlowFollower(ctx context.Context, nodeID, group uint64) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(followerTimeout, func() {
-		for {
-			if route := c.routes.Find(group); route != nil && route.LeaderNodeId != 0 && route.LeaderNodeId != nodeID && !c.isDelayedByOwnLink(nodeID) {
+		for interval := routeCheckInterval; ; interval = min(2*interval, slowPeriod) {
+			leaderNodeID := c.routes.Find(group).GetLeaderNodeId()
+			hasIdleLeader := leaderNodeID != 0 && leaderNodeID != nodeID && !c.GetPressure(leaderNodeID).IsSaturated()
+			if hasIdleLeader && !c.isDelayedByOwnLink(nodeID) {
 				c.markSlow(nodeID)
 				cancel()
 			}
-			if !clock.Sleep(ctx, routeCheckInterval) {
+			if !clock.Sleep(ctx, interval) {
 				return
 			}
 			// After a failure the cached route is still the best one.
