@@ -5,6 +5,9 @@ import "time"
 // AllowanceLifetime is how long an allowance lasts unless another transfer renews it.
 const AllowanceLifetime = 5 * time.Second
 
+// allowanceWindowCount is the size of the pool in windows. It lets a sole sender fill one window without asking.
+const allowanceWindowCount = 2
+
 // allowancePool holds the bytes that senders may have in flight without a credit.
 type allowancePool struct {
 	bySender map[uint64]allowance

@@ -29,7 +29,7 @@
 // # Allowances
 //
 // While its queue is short, a node answers each transfer with an allowance: the bytes that the sender
-// may have in flight without asking. The allowances of all senders together are at most one window (allowance.go).
+// may have in flight without asking. The allowances of all senders together are at most two windows (allowance.go).
 //
 // # Safety
 //

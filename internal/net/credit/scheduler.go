@@ -177,7 +177,7 @@ func (s *Scheduler) RenewAllowance(senderID uint64, demandBytes int64, now time.
 			return 0
 		}
 	}
-	return s.allowances.renewAllowance(senderID, demandBytes, s.window.byteCount, now)
+	return s.allowances.renewAllowance(senderID, demandBytes, allowanceWindowCount*s.window.byteCount, now)
 }
 
 // Tick expires credits and allowances. nodeDelay is the longest of the node's scheduler delay and sync latency, on which Raft depends.

@@ -160,8 +160,8 @@ func TestAllowancesAreBoundedAndEndWhileClientsQueue(t *testing.T) {
 	for senderID := range uint64(2000) {
 		totalBytes += n.RenewAllowance(senderID, partBytes, n.now)
 	}
-	assert.InEpsilon(t, initialWindowBytes, totalBytes, 0.01)
-	assert.LessOrEqual(t, totalBytes, int64(initialWindowBytes))
+	assert.InEpsilon(t, 2*initialWindowBytes, totalBytes, 0.01)
+	assert.LessOrEqual(t, totalBytes, int64(2*initialWindowBytes))
 	n.advanceTime(AllowanceLifetime)
 	assert.EqualValues(t, partBytes, n.RenewAllowance(1, partBytes, n.now))
 	n.addRequests(2, Foreground, 32)
