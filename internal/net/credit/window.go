@@ -62,6 +62,6 @@ func (w *window) setSize(byteCount int64) {
 
 // getLifetime grows while credits expire without any delivery, because the node's own link may be the cause.
 func (w *window) getLifetime() time.Duration {
-	backoffFactor := time.Duration(1) << min(w.expiredBytes/w.byteCount, maxBackoffCount)
-	return min(max(lifetimeFactor*w.averageDeliveryTime, MinLifetime)*backoffFactor, maxLifetime)
+	backoffCount := min(w.expiredBytes/w.byteCount, maxBackoffCount)
+	return min(max(lifetimeFactor*w.averageDeliveryTime, MinLifetime)<<backoffCount, maxLifetime)
 }
