@@ -8,7 +8,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// loadRevocationCopy adds the revocations that a restore of every data directory has undone.
+// loadRevocationCopy adds the revocations that a restore of every data directory has undone,
+// and the credentials that it has forgotten, which stay valid and so must stay revocable.
 // Errors of the marker directory are only logged, because a full system disk must not stop a node.
 func (s *Service) loadRevocationCopy() {
 	if s.config.MarkerDirectory == "" {
@@ -31,13 +32,15 @@ func (s *Service) getManifest() *wire.ClusterManifest {
 }
 
 func (s *Service) copyRevocations(records []*wire.AccessRecord) {
-	if manifest := s.getManifest(); manifest == nil || manifest.IsClone {
+	if manifest := s.getManifest(); s.revocationCopy == nil || manifest == nil || manifest.IsClone {
 		return
 	}
-	revoked := slices.DeleteFunc(slices.Clone(records), func(record *wire.AccessRecord) bool { return record.RevocationTime == 0 })
-	if s.revocationCopy == nil || !s.revocationCopy.merge(revoked...) {
+	kept := slices.DeleteFunc(slices.Clone(records), func(record *wire.AccessRecord) bool { return record.RevocationTime == 0 && getKind(record) == KindToken })
+	previous := s.revocationCopy.getSnapshot()
+	if s.revocationCopy.merge(kept...); s.revocationCopy.getSnapshot() == previous {
 		return
 	}
+	s.revocationCopy.removeObsoleteRecords()
 	if err := s.revocationCopy.save(); err != nil {
 		s.config.Logger.Warn("the revocations would not outlast a restore of the cluster", "error", err)
 	}

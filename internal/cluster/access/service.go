@@ -44,7 +44,7 @@ type ServiceConfig struct {
 	// Credential is that of the node.
 	Credential    *certificate.Credential
 	DataDirectory string
-	// MarkerDirectory, if not empty, keeps the revocations through a restore of DataDirectory.
+	// MarkerDirectory, if not empty, keeps the revocations and the credentials' records through a restore of DataDirectory.
 	MarkerDirectory string
 	// GetManifest returns nil while the node belongs to no cluster. Such a node, and a clone, write nothing to
 	// MarkerDirectory, which they may share with the original. Without GetManifest the node counts as an original.

@@ -157,6 +157,20 @@ func TestCloneOnTheSameMachinesChangesNoCredentialOfItsOriginal(t *testing.T) {
 	d.run("worker", "wait /")
 }
 
+func TestCredentialFromAfterTheBackupStaysRevocable(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	d.backUpNodes()
+	d.joinMachine("worker", "worker")
+	d.stopNodes()
+	d.runScript(extractScript)
+	d.runRestore()
+	d.startNodes()
+	d.waitForStatus(healthyPattern)
+	d.run("node0", "credential revoke "+d.getCredentialID("worker"))
+	d.assertFailure("worker", "status", "revoked")
+}
+
 func TestRestoreInPlaceMixesNoStates(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, "")
