@@ -47,5 +47,9 @@ func (o *storeOptions) buildConfig() (node.Config, error) {
 	options.node.EngineDirectory = cmp.Or(o.engineDirectory, options.node.EngineDirectory)
 	options.node.CacheBytes = engine.MinCacheBytes
 	options.node.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	options.node.OnFatal = func(err error) {
+		options.node.Logger.Error("the store cannot be written: remove the cause, and repeat the command", "error", err)
+		os.Exit(exitFailure)
+	}
 	return options.node, nil
 }

@@ -97,6 +97,7 @@ func Reset(config Config) (staleDirectory string, err error) {
 // openStoppedEngine creates no engine, and refuses that of a running node.
 func openStoppedEngine(config Config) (*engine.Engine, error) {
 	engineConfig := buildEngineConfig(config)
+	engineConfig.FailsWithoutSpace = true
 	engineConfig.OnCorruption = func(error) {} // The read returns the error.
 	if _, err := config.FS.Stat(engineConfig.Directory); err != nil {
 		return nil, fmt.Errorf("data directory %s holds no store: %w", config.DataDirectory, err)

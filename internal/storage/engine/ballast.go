@@ -37,6 +37,8 @@ type ballastFS struct {
 	path   string
 	length int64
 	logger *slog.Logger
+	// failsWithoutSpace is that of Config.
+	failsWithoutSpace bool
 	// waiterCount is the number of writes that wait for space.
 	waiterCount atomic.Int64
 }
@@ -77,6 +79,9 @@ func (b *ballastFS) retryWithoutSpace(operation func() error) error {
 	for waitTime := time.Duration(0); IsFullDiskError(err) && waitTime < spaceTimeout; err = operation() {
 		if b.releaseBallast() {
 			continue
+		}
+		if b.failsWithoutSpace {
+			break
 		}
 		if waitTime == 0 {
 			b.logger.Error("the disk is full: waiting for space", "error", err)

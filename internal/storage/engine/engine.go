@@ -45,7 +45,9 @@ type Config struct {
 	CacheBytes int64
 	// CapacityBytes is the disk space of the node. Zero selects the filesystem's.
 	CapacityBytes int64
-	Logger        *slog.Logger
+	// FailsWithoutSpace makes a write to a full disk fail instead of waiting, as a short command needs. That can call OnFatal.
+	FailsWithoutSpace bool
+	Logger            *slog.Logger
 	// OnFatal, if not nil, is called by Engine.Fail before it panics. It should
 	// exit the process.
 	OnFatal func(error)
@@ -133,6 +135,8 @@ func lockEngine(config Config) (*Engine, error) {
 		path:   config.FS.PathJoin(config.Directory, ballastFileName),
 		length: min(maxBallastBytes, 4*memTableBytes),
 		logger: config.Logger,
+
+		failsWithoutSpace: config.FailsWithoutSpace,
 	}
 	engine.options = engine.buildOptions(memTableBytes)
 	version, err := readFormatVersion(config.FS, config.Directory)

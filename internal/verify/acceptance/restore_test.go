@@ -171,6 +171,30 @@ func TestCredentialFromAfterTheBackupStaysRevocable(t *testing.T) {
 	d.assertFailure("worker", "status", "revoked")
 }
 
+func TestRestoreOnAFullDiskFailsAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	expected := d.writeFiles("saved")
+	d.stopNodes()
+	d.runScript(backupScript)
+	directory := d.getPath("node0", "data")
+	require.NoError(t, syscall.Mount("none", directory, "tmpfs", 0, "size=400m,mode=700"))
+	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+	d.runScript(extractScript)
+	var usage syscall.Statfs_t
+	require.NoError(t, syscall.Statfs(directory, &usage))
+	fillerPath := filepath.Join(directory, "filler")
+	requireSuccess(t, exec.Command("fallocate", "--length", fmt.Sprint(int64(usage.Bavail)*usage.Bsize), fillerPath))
+	d.assertFailure("", "node restore --config node0/node.toml", "no space left on device")
+	d.assertFailure("", "node reset --config node0/node.toml", "no space left on device")
+
+	require.NoError(t, os.Remove(fillerPath))
+	d.runRestore()
+	d.startNodes()
+	d.waitForStatus(healthyPattern)
+	d.assertFiles("", expected)
+}
+
 func TestRestoreInPlaceMixesNoStates(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, "")
