@@ -40,9 +40,8 @@ func TestMountErrorsNameTheirRemedy(t *testing.T) {
 	assert.Contains(t, mount.log.String(), "removing a stale mount")
 
 	assertFailure(t, wrapCommand(t, newMountCommand(), "unshare", "--mount", "sh", "-c", `mount -t tmpfs none /dev && exec "$@"`, "sh"),
-		"FUSE is unavailable (load the fuse module, or pass /dev/fuse to the container)")
+		"open /dev/fuse (load the fuse module; a container needs --device /dev/fuse)")
 	assertFailure(t, wrapCommand(t, newMountCommand(), "setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"), "lacks CAP_SYS_PTRACE")
-	withoutHelper := wrapCommand(t, newMountCommand(), "setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin")
-	withoutHelper.Env = append(withoutHelper.Env, "PATH=")
-	assertFailure(t, withoutHelper, "run as root, or install the fuse3 package")
+	assertFailure(t, wrapCommand(t, newMountCommand(), "setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin"),
+		"lacks CAP_SYS_ADMIN: run the mount as root")
 }
