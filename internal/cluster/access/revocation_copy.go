@@ -35,7 +35,9 @@ func (s *Service) copyRevocations(records []*wire.AccessRecord) {
 	if manifest := s.getManifest(); s.revocationCopy == nil || manifest == nil || manifest.IsClone {
 		return
 	}
-	kept := slices.DeleteFunc(slices.Clone(records), func(record *wire.AccessRecord) bool { return record.RevocationTime == 0 && getKind(record) == KindToken })
+	kept := slices.DeleteFunc(slices.Clone(records), func(record *wire.AccessRecord) bool {
+		return record.RevocationTime == 0 && getKind(record) == KindToken
+	})
 	previous := s.revocationCopy.getSnapshot()
 	if s.revocationCopy.merge(kept...); s.revocationCopy.getSnapshot() == previous {
 		return
