@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -76,8 +77,29 @@ func TestDelegationsOfAllClientsFitOutsideTheReserve(t *testing.T) {
 		require.NotZero(t, delegationCount)
 		space, err := cluster.kv.GetSpace(t.Context())
 		require.NoError(t, err)
-		assert.LessOrEqual(t, space.Files.AvailableBytes+2*delegationCount*minBufferBytes, uint64(availableBytes), "%d delegations", delegationCount)
+		bufferLimits, requiredBytes := listBufferLimits(t, cluster), space.Files.AvailableBytes
+		require.Len(t, bufferLimits, int(delegationCount))
+		for _, bufferLimit := range bufferLimits {
+			requiredBytes += 2 * uint64(bufferLimit)
+		}
+		assert.LessOrEqual(t, requiredBytes, uint64(availableBytes), "buffer limits %v", bufferLimits)
 	})
+}
+
+// listBufferLimits returns the granted buffer limit of each delegation in the replicas of node 0.
+func listBufferLimits(t *testing.T, cluster *testCluster) (bufferLimits []int64) {
+	type delegationLister interface {
+		ListDelegations() iter.Seq[*wire.LockRow]
+	}
+	for _, replica := range cluster.GetStore(0).GetHost().ListReplicas() {
+		require.NoError(t, replica.View(func(*wire.RangeDescriptor) error {
+			for row := range replica.GetStateMachine().(delegationLister).ListDelegations() {
+				bufferLimits = append(bufferLimits, row.Delegation.GetBufferLimit())
+			}
+			return nil
+		}))
+	}
+	return bufferLimits
 }
 
 // G8

@@ -59,7 +59,7 @@ func TestDetectedRollbackFormsNoMajorityWithAnOutdatedNode(t *testing.T) {
 		cluster.RestartNode(0)
 		time.Sleep(10 * time.Second)
 
-		cluster.CrashNode(3, 0)
+		visitIndexes(cluster.StopNode, 3, 0)
 		visitIndexes(cluster.RestartNode, 0, 1)
 		requireUnavailable(t, cluster.NewClient())
 	})

@@ -99,18 +99,27 @@ var restoreScenarios = map[string]restoreScenario{
 	},
 	"command, emptied later node": {
 		rolledBack: founders, restored: founders, later: successorNodes, starts: [][]int{founders, {6}, {3, 4, 5}}, expectedStates: "AAAFFFN",
-		changeDisks: func(_ *testing.T, cluster *testcluster.Cluster) { cluster.WipeDisk(6) },
+		changeDisks: wipeSpareDisk,
 	},
 	"command, emptied node joins the later nodes": {
 		rolledBack: founders, restored: founders, later: successorNodes, starts: [][]int{successors, founders}, expectedStates: "AAAFFFF",
-		changeDisks: func(_ *testing.T, cluster *testcluster.Cluster) { cluster.WipeDisk(6) },
+		changeDisks: wipeSpareDisk,
 	},
 	"command, later node without its engine": {
 		rolledBack: founders, restored: founders, later: successorNodes, starts: [][]int{{0, 1, 2, 6, 3, 4, 5}}, expectedStates: "AAAFFFF",
-		changeDisks: func(t *testing.T, cluster *testcluster.Cluster) {
-			disk := cluster.GetDisk(6)
-			require.NoError(t, disk.FS.RemoveAll(disk.FS.PathJoin(disk.Directory, "store", "engine")))
-		},
+		changeDisks: removeSpareEngine,
+	},
+	"command, later node without its engine, in turn": {
+		image: filesOnNewMachine, rolledBack: founders, restored: founders, later: successorNodes, starts: [][]int{founders, {6}, {3, 4, 5}}, expectedStates: "AAAFFFF",
+		changeDisks: removeSpareEngine,
+	},
+	"command, moved later node, all at once": {
+		image: filesOnNewMachine, rolledBack: founders, restored: founders, later: successorNodes, starts: [][]int{{0, 1, 2, 6, 3, 4, 5}}, expectedStates: "AAAFFFF",
+		changeDisks: moveSpareDisk,
+	},
+	"command, moved later node, in turn": {
+		image: filesOnNewMachine, rolledBack: founders, restored: founders, later: successorNodes, starts: [][]int{founders, {6}, {3, 4, 5}}, expectedStates: "AAAFFFF",
+		changeDisks: moveSpareDisk,
 	},
 	"command, reset later nodes": {
 		rolledBack: founders, restored: founders, later: successorNodes, starts: [][]int{successors, founders}, expectedStates: "AAANNNN",
@@ -163,6 +172,17 @@ var restoreScenarios = map[string]restoreScenario{
 	"no command, snapshots restart before their successors": {
 		rolledBack: founders, later: successorNodes, starts: [][]int{founders, {0, 1, 2, 3, 4, 5, 6}}, expectedStates: "FFFAAAA", expectsLaterKey: true,
 	},
+}
+
+func wipeSpareDisk(_ *testing.T, cluster *testcluster.Cluster) { cluster.WipeDisk(6) }
+
+func moveSpareDisk(_ *testing.T, cluster *testcluster.Cluster) {
+	cluster.RestoreDisk(6, cluster.CopyDisk(6))
+}
+
+func removeSpareEngine(t *testing.T, cluster *testcluster.Cluster) {
+	disk := cluster.GetDisk(6)
+	require.NoError(t, disk.FS.RemoveAll(disk.FS.PathJoin(disk.Directory, "store", "engine")))
 }
 
 // The oracle of every scenario is that no acknowledged write is destroyed without
