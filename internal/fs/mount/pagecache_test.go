@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func mapFile(t *testing.T, descriptor, length, protection, flags int) []byte {
@@ -180,6 +182,7 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 			}
 		})()
 		copyPath := t.TempDir() + "/copy"
+		var interruptionErr error
 		for range 200 {
 			remainingAppendCount.Store(math.MaxInt64)
 			writeAt(t, writer, bytes.Repeat([]byte("x"), 20000), 0)
@@ -188,7 +191,8 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 			destination := openFile(t, copyPath, unix.O_RDWR|unix.O_CREAT)
 			remainingAppendCount.Store(maxAppendsPerCopy)
 			length, err := unix.Sendfile(destination, reader, new(int64), mebibyte)
-			if errors.Is(err, unix.EINTR) { // N36
+			if errors.Is(err, unix.EINTR) {
+				interruptionErr = err
 				length, err = unix.Sendfile(destination, reader, new(int64), mebibyte)
 			}
 			require.NoError(t, err)
@@ -196,6 +200,9 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 			require.Contains(t, copied, "marker")
 			require.NotContains(t, copied, "\x00")
 		}
+		t.Run("no splice is interrupted", func(t *testing.T) {
+			knownbug.ExpectIntermittentFailure(t, "N36", func() error { return interruptionErr })
+		})
 	})
 }
 

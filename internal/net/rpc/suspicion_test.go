@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // serverGroup is three servers, whose endpoints are named after their addresses.
@@ -154,5 +156,23 @@ func TestOverloadEndsForAnIdleClient(t *testing.T) {
 		advanceTime(6 * time.Second)
 		g.network.Isolate(g.addresses[0])
 		require.False(t, g.sendHeartbeats(time.Second))
+	})
+}
+
+func TestOutagesInQuickSuccessionDoNotPostponeADetection(t *testing.T) {
+	var detectionTime time.Duration
+	runWithServerGroup(t, func(_ *testing.T, g serverGroup) {
+		g.stallServers(3, 10, 1500*time.Millisecond)
+		g.network.Isolate(g.addresses[0])
+		for startTime := time.Now(); g.sendHeartbeats(time.Millisecond) && detectionTime < time.Minute; {
+			detectionTime = time.Since(startTime)
+		}
+	})
+	require.Less(t, detectionTime, 3*time.Second)
+	knownbug.ExpectFailure(t, "T220", func() error {
+		if detectionTime > detectionLimit {
+			return fmt.Errorf("the detection took %v instead of %v", detectionTime, detectionLimit)
+		}
+		return nil
 	})
 }
