@@ -10,12 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 func TestAsynchronousReadNeverStoresToBufferOfReturnedCall(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		data := generateBytes(mebibyte / 2)
 		writeFile(t, mounts[0]+"/file", data)
 		descriptor, buffers := openFile(t, mounts[0]+"/file", unix.O_RDONLY|unix.O_DIRECT), [][]byte{make([]byte, len(data))}

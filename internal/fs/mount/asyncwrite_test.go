@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 // appendForm is one way to append asynchronously.
@@ -39,7 +37,7 @@ func (f appendForm) appendData(t *testing.T, descriptor int, data []byte) int {
 }
 
 func TestAsynchronousAppendLandsWholeAtTrueEnd(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		for _, form := range listAppendForms() {
 			localPath, remotePath := mounts.getPaths(form.name)
 			local, remote := openFile(t, localPath, form.openFlags), openFile(t, remotePath, unix.O_WRONLY|unix.O_APPEND)
@@ -55,7 +53,7 @@ func TestAsynchronousAppendLandsWholeAtTrueEnd(t *testing.T) {
 }
 
 func TestConcurrentAsynchronousAppendsAreWhole(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		const recordCount = 100
 		getLength := func(index int) int {
 			if index%50 == 25 {
@@ -86,7 +84,7 @@ func TestConcurrentAsynchronousAppendsAreWhole(t *testing.T) {
 
 // Each append of one mount raises the cached size on the other, at a random point of its own append.
 func TestRaiseOfCachedSizeHidesNoAppend(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		const fileCount, recordLength, duration = 8, 10, 10 * time.Second
 		runConcurrently(fileCount, func(fileIndex int) {
 			name := fmt.Sprint("/file", fileIndex)
@@ -106,7 +104,7 @@ func TestRaiseOfCachedSizeHidesNoAppend(t *testing.T) {
 }
 
 func TestFailedAsynchronousWriteKeepsAppendsOfOthers(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		for _, form := range listAppendForms() {
 			localPath, remotePath := mounts.getPaths(form.name)
 			local := openFile(t, localPath, form.openFlags)
@@ -122,7 +120,7 @@ func TestFailedAsynchronousWriteKeepsAppendsOfOthers(t *testing.T) {
 }
 
 func TestAsynchronousWriteWithNoAppendFlagNeverAppends(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		for _, form := range listAppendForms() {
 			localPath, remotePath := mounts.getPaths(form.name)
 			writeFile(t, remotePath, []byte("remote"))
@@ -141,7 +139,7 @@ func TestAsynchronousWriteWithNoAppendFlagNeverAppends(t *testing.T) {
 
 // Two entries of the ring explain the first requests, so the length of the call is unknown.
 func TestAmbiguousAppendIsStoredInOrderOrFails(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		for _, form := range listAppendForms() {
 			localPath, remotePath := mounts.getPaths(form.name)
 			request := asyncRequest{descriptor: openFile(t, localPath, form.openFlags), isWrite: true, flags: form.callFlags, staleLength: 2 * mebibyte}

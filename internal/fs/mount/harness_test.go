@@ -98,6 +98,14 @@ func runOnMountsWith(t *testing.T, start startFunction, body func(mounts mountPa
 	return runOnMountsWithFaults(t, start, func(context.Context, *testcluster.Cluster, []string) {}, body)
 }
 
+// runWithBothRequestSizes calls runOnMounts with the default requests, and with small ones that split long calls.
+func runWithBothRequestSizes(t *testing.T, body func(t *testing.T, mounts mountPair)) {
+	t.Parallel()
+	for name, start := range map[string]startFunction{"default requests": mount.Start, "small requests": mount.StartWithSmallRequests} {
+		t.Run(name, func(t *testing.T) { runOnMountsWith(t, start, func(mounts mountPair) { body(t, mounts) }) })
+	}
+}
+
 // faultFunction injects faults until ctx ends. clientNames are the mounts' names in the network.
 type faultFunction func(ctx context.Context, cluster *testcluster.Cluster, clientNames []string)
 
@@ -126,7 +134,8 @@ func runOnMountsWithFaults(t *testing.T, start startFunction, injectFaults fault
 			_ = started.Unmount()
 		}
 	})()
-	command := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
+	namePattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	command := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.run="+namePattern)
 	command.Env = append(os.Environ(), mountPointsVariable+"="+strings.Join(mountPoints, string(filepath.ListSeparator)))
 	var output []byte
 	var err error

@@ -53,7 +53,7 @@ func TestReadThatHasBegunToReturnNeedsNoCluster(t *testing.T) {
 }
 
 func TestSplitReadChangesOnlyItsOwnBytesOfTheBuffer(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		writerPath, readerPath := mounts.getPaths("file")
 		data := generateBytes(3*mebibyte + 7)
 		writeFile(t, writerPath, data)
@@ -71,7 +71,7 @@ func TestSplitReadChangesOnlyItsOwnBytesOfTheBuffer(t *testing.T) {
 }
 
 func TestSplitReadFillsWriteOnlyBuffer(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		writerPath, readerPath := mounts.getPaths("file")
 		data := generateBytes(3 * mebibyte)
 		writeFile(t, writerPath, data)

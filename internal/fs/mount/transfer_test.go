@@ -110,7 +110,7 @@ func TestReadIsNeverTorn(t *testing.T) {
 }
 
 func TestReadIsNeverTornUnderSignals(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		var threadIDs [4]atomic.Int64
 		var callCount atomic.Int64
 		ticker := time.NewTicker(100 * time.Microsecond)
@@ -129,7 +129,7 @@ func TestReadIsNeverTornUnderSignals(t *testing.T) {
 }
 
 func TestSplitTransferKeepsEveryByte(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		for name, form := range transferForms {
 			writerPath, readerPath := mounts.getPaths(name)
 			expected := generateBytes(form.length + 3)[3:]
@@ -145,7 +145,7 @@ func TestSplitTransferKeepsEveryByte(t *testing.T) {
 
 // Most of these writes exceed maxHeldWriteBytes, and are read again from their callers.
 func TestManyConcurrentWritesKeepEveryByte(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		const writerCount = 64
 		lengths := []int{100_000, mebibyte - 5000, mebibyte - 4096, mebibyte + 5000}
 		source := generateBytes(2 * mebibyte)
@@ -170,7 +170,7 @@ func TestManyConcurrentWritesKeepEveryByte(t *testing.T) {
 }
 
 func TestReadAfterShortReadTakesNewSnapshot(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		runtime.LockOSThread()
 		writerPath, readerPath := mounts.getPaths("file")
 		writer := openFile(t, writerPath, unix.O_WRONLY|unix.O_CREAT)
@@ -195,7 +195,7 @@ func allocateWithInaccessiblePage(t *testing.T, length, pageOffset int) []byte {
 }
 
 func TestWriteFromPartlyMappedBufferChangesNothing(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		writerPath, readerPath := mounts.getPaths("file")
 		writeFile(t, writerPath, []byte("old"))
 		_, err := unix.Write(openFile(t, writerPath, unix.O_WRONLY), allocateWithInaccessiblePage(t, 12*mebibyte, 10*mebibyte))
@@ -205,7 +205,7 @@ func TestWriteFromPartlyMappedBufferChangesNothing(t *testing.T) {
 }
 
 func TestWriteStopsAtFileSizeLimit(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		const limit = 3 * mebibyte
 		writerPath, readerPath := mounts.getPaths("file")
 		signal.Ignore(unix.SIGXFSZ)
@@ -219,7 +219,7 @@ func TestWriteStopsAtFileSizeLimit(t *testing.T) {
 }
 
 func TestWriteFromMappingOfSameMount(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		sourcePath, _ := mounts.getPaths("source")
 		writerPath, readerPath := mounts.getPaths("copy")
 		data := generateBytes(6 * mebibyte)
@@ -231,7 +231,7 @@ func TestWriteFromMappingOfSameMount(t *testing.T) {
 }
 
 func TestConcurrentAppendsAreWhole(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		const appenderCount, headerLength = 8, 4
 		recordLengths := []int{5, 200, 3 * mebibyte, 4096, 200, mebibyte + 1, 70000, 200}
 		runConcurrently(appenderCount, func(index int) {
@@ -262,7 +262,7 @@ func TestConcurrentAppendsAreWhole(t *testing.T) {
 }
 
 func TestAppendFlagsOfOneCall(t *testing.T) {
-	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
 		firstPath, secondPath := mounts.getPaths("file")
 		plain := openFile(t, firstPath, unix.O_WRONLY|unix.O_CREAT)
 		appending := openFile(t, firstPath, unix.O_WRONLY|unix.O_APPEND)
