@@ -195,7 +195,7 @@ func (s *server) getStatus(header *fuse.InHeader, err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}
-	if errors.Is(err, errInterrupted) || errors.Is(err, transfer.ErrInterrupted) {
+	if errors.Is(err, errInterrupted) || errors.Is(err, transfer.ErrInterrupted) || errors.Is(err, sizecache.ErrPageAwaited) {
 		return fuse.EINTR
 	}
 	errno := fs.GetErrno(err)

@@ -4,7 +4,12 @@ package mapping
 // pages. So the writeback starts at the first missed renewal, and the expiry starts early by the time that it will need.
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -17,6 +22,9 @@ const (
 	missedRenewalDelay = 500 * time.Millisecond
 	// maxLaunderedPageCount is the number of copies above which it pays to flush a file before its invalidation.
 	maxLaunderedPageCount = 32
+	// A file is dropped by up to maxDropThreadCount threads, in multiples of dropSpanLength.
+	maxDropThreadCount = 16
+	dropSpanLength     = 16 << 20
 	// These are about four times what a drop takes on an idle machine.
 	fileDropDuration  = 2 * time.Millisecond
 	blockDropDuration = 30 * time.Microsecond
@@ -27,6 +35,8 @@ const (
 type expiryState struct {
 	// expiryCount counts the expiries and the ends of the subscription.
 	expiryCount int
+	// runningExpiryCount needs no mutex.
+	runningExpiryCount atomic.Int32
 	// grantEnd is the expiry of the subscription, which watchFiles has first seen at grantTime.
 	grantEnd, grantTime clock.Instant
 	// These report what watchFiles has started since grantTime.
@@ -48,8 +58,8 @@ func (f *mappedFile) Expire() {
 		return
 	}
 	// A lowering can be waiting for a writeback.
-	f.server.dropCount.Add(1)
-	defer f.server.dropCount.Add(-1)
+	defer holdCount(&f.server.dropCount)()
+	defer holdCount(&f.runningExpiryCount)()
 	f.coverSize(unboundedSize)
 	sequence := f.dropAllPages()
 	f.server.startStep(func(ctx context.Context) { f.discardCopies(ctx, sequence) })
@@ -58,18 +68,35 @@ func (f *mappedFile) Expire() {
 // dropAllPages does not wait for the cluster. It returns the argument for discardCopies.
 func (f *mappedFile) dropAllPages() (sequence uint64) {
 	s := f.server
-	s.dropCount.Add(1)
-	defer s.dropCount.Add(-1)
+	defer holdCount(&s.dropCount)()
+	defer f.beginBlockingStep()()
 	_ = s.dropSlots.Acquire(context.Background(), 1) // It cannot fail.
 	defer s.dropSlots.Release(1)
 	f.mutex.Lock()
 	sequence, copyCount := f.pages.sequence, len(f.pages.copies)
+	spans := f.pages.listSpans(pagereads.NewSuffix(0), dropSpanLength)
 	f.mutex.Unlock()
 	if copyCount > maxLaunderedPageCount {
 		f.startFlush()
 	}
+	// The kernel removes each page from every process that maps it.
+	if len(spans) > 1 {
+		var workers sync.WaitGroup
+		for part := range slices.Chunk(spans, (len(spans)+maxDropThreadCount-1)/maxDropThreadCount) {
+			workers.Go(func() {
+				f.dropPages(pagereads.Interval{Offset: part[0].Offset, EndOffset: part[len(part)-1].EndOffset})
+			})
+		}
+		workers.Wait()
+	}
 	f.dropPages(pagereads.NewSuffix(0))
 	return sequence
+}
+
+// holdCount adds 1 to counter until release.
+func holdCount(counter *atomic.Int32) (release func()) {
+	counter.Add(1)
+	return func() { counter.Add(-1) }
 }
 
 // discardCopies follows dropAllPages. A kernel that writes back from temporary pages drops a page before its writeback has arrived.
@@ -84,16 +111,19 @@ func (f *mappedFile) discardCopies(ctx context.Context, sequence uint64) {
 // watchFiles prepares the expiries of the open files that have pages, and settles their updates.
 func (s *Server) watchFiles(ctx context.Context) {
 	for clock.Sleep(ctx, watchInterval) {
-		var lateFiles []*mappedFile
-		var dropDuration time.Duration
+		dropDurations := map[*mappedFile]time.Duration{}
 		for _, file := range s.listWatchedFiles() {
 			file.settleUpdates()
 			if duration, isLate := file.watchRenewal(); isLate {
-				lateFiles, dropDuration = append(lateFiles, file), dropDuration+duration
+				dropDurations[file] = duration
 			}
 		}
-		for _, file := range lateFiles {
-			file.expireEarly(dropDuration)
+		lateFiles := slices.SortedFunc(maps.Keys(dropDurations), func(a, b *mappedFile) int { return cmp.Compare(dropDurations[a], dropDurations[b]) })
+		// The drops share the processors, so a longer one delays a shorter one by at most the duration of that.
+		var shorterDuration time.Duration
+		for index, file := range lateFiles {
+			file.expireEarly(shorterDuration + time.Duration(len(lateFiles)-index)*dropDurations[file])
+			shorterDuration += dropDurations[file]
 		}
 	}
 }

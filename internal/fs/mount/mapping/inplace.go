@@ -19,6 +19,7 @@ type pageUpdate struct {
 // It uses notifications, because a write to the mapping inode would need the lock that msync holds.
 func (f *mappedFile) updateInPlace(ctx context.Context, interval pagereads.Interval) error {
 	updates, err := f.updateCopies(ctx, interval)
+	defer f.beginBlockingStep()()
 	for _, update := range updates {
 		f.mutex.Lock()
 		if update.page.supplySequence != update.supplySequence {

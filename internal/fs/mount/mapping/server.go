@@ -52,8 +52,10 @@ type Server struct {
 	budget                copyBudget
 	dropSlots, flushSlots *semaphore.Weighted
 	// dropCount counts the running calls of dropAllPages. All files share the kernel's slots for
-	// writebacks, so no writeback of any file waits for its commit meanwhile.
+	// writebacks, so only a few of those wait for their commits meanwhile.
 	dropCount atomic.Int32
+	// writebackCount counts the unanswered writebacks.
+	writebackCount atomic.Int32
 	// writableFileCount counts the files with mayHaveStores.
 	writableFileCount atomic.Int32
 	// readCount counts the page reads.

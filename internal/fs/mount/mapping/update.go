@@ -6,6 +6,7 @@ package mapping
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +19,7 @@ const (
 	// maxSpanLength bounds the bytes whose extents one read returns, and maxScanCount the concurrent reads of an update.
 	maxSpanLength = 64 << 20
 	maxScanCount  = 8
-	// stalledStepDuration exceeds the usual duration of a step that needs only the cluster.
+	// stalledStepDuration exceeds the usual duration of a step in the kernel.
 	stalledStepDuration = 20 * time.Millisecond
 	// An update counts as blocked after maxStepDuration without progress, or after maxUpdateDuration.
 	maxStepDuration   = time.Second
@@ -36,6 +37,9 @@ type updateState struct {
 	refreshedPeriod fs.CachePeriod
 	// These are zero unless an update is running.
 	updateStartTime, updateProgressTime time.Time
+	// blockingStepCount counts the steps of beginBlockingStep, of which the last began at blockingStepTime.
+	blockingStepCount atomic.Int32
+	blockingStepTime  time.Time
 }
 
 // Refresh implements fs.Cache.
@@ -78,11 +82,20 @@ func (f *mappedFile) IsBlocked() bool {
 	return !f.updateStartTime.IsZero() && (time.Since(f.updateProgressTime) > maxStepDuration || time.Since(f.updateStartTime) > maxUpdateDuration)
 }
 
-// isUpdateStalled reports whether an update may be waiting for the reply to a writeback.
-func (f *mappedFile) isUpdateStalled() bool {
+// beginBlockingStep precedes a step that can wait for the reply to a writeback.
+func (f *mappedFile) beginBlockingStep() (end func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return !f.updateStartTime.IsZero() && time.Since(f.updateProgressTime) > stalledStepDuration
+	f.blockingStepTime = time.Now()
+	return holdCount(&f.blockingStepCount)
+}
+
+// hasStalledStep reports whether such a step, or an update that depends on one, seems to be doing so.
+func (f *mappedFile) hasStalledStep() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.blockingStepCount.Load() > 0 && time.Since(f.blockingStepTime) > stalledStepDuration ||
+		!f.updateStartTime.IsZero() && time.Since(f.updateProgressTime) > maxStepDuration/4
 }
 
 func (f *mappedFile) setUpdateStartTime(startTime time.Time) {
@@ -165,7 +178,9 @@ func (f *mappedFile) updateSpan(ctx context.Context, span pagereads.Interval) er
 	dropped, copied, err := f.findChangedPages(view, span)
 	view.Close()
 	for _, interval := range dropped {
+		endStep := f.beginBlockingStep()
 		f.dropPages(interval)
+		endStep()
 	}
 	for ; err == nil && len(copied) > 0; copied = copied[1:] {
 		err = f.updateInPlace(ctx, copied[0])

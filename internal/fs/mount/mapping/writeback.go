@@ -14,6 +14,9 @@ import (
 // blockingPollInterval is how soon a writeback is answered once something may be waiting for its pages.
 const blockingPollInterval = 2 * time.Millisecond
 
+// maxHeldWritebackCount is the number of slots that writebacks keep while the drop of another file may need them.
+const maxHeldWritebackCount = 8
+
 // writebackState is the part of mappedFile that holds the stores between their writeback and their commit.
 type writebackState struct {
 	// commits holds the queued and running commits, in the order of their writebacks.
@@ -65,9 +68,12 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 	if !f.server.tasks.StartTask(finish) {
 		finish()
 	}
-	isDropping := func() bool { return f.server.dropCount.Load() > 0 }
+	defer holdCount(&f.server.writebackCount)()
+	isDropping := func() bool {
+		return f.runningExpiryCount.Load() > 0 || f.server.dropCount.Load() > 0 && f.server.writebackCount.Load() > maxHeldWritebackCount
+	}
 	if waitUnless(retrieved, func() bool { return f.isStoringAny(ambiguousPages) }) && waitUnless(committed, isDropping) {
-		waitUnless(f.getLastPublication(), func() bool { return isDropping() || f.isUpdateStalled() })
+		waitUnless(f.getLastPublication(), func() bool { return isDropping() || f.hasStalledStep() })
 	}
 }
 

@@ -2,9 +2,9 @@ package sizecache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -14,12 +14,16 @@ import (
 const (
 	// maxShortReaderCount bounds pageState.shortReadThreadIDs for a file that never changes.
 	maxShortReaderCount = 64
-	// A page read fails after maxLoweringRoundCount rounds in which it could not lower the cached size.
-	// A call that holds the inode lock is then waiting for its page. The kernel repeats a failed readahead, and most programs a call with EINTR.
-	maxLoweringRoundCount  = 100
-	maxReadaheadRoundCount = 10
-	loweringRoundInterval  = kernelTimeout / maxLoweringRoundCount
+	// A page read fails after maxSpliceRoundCount rounds in which it could not lower the cached size. The kernel repeats
+	// a failed readahead, so that fails sooner. A read that may be for a fault, which would get SIGBUS, fails later.
+	maxSpliceRoundCount    = 20
+	maxReadaheadRoundCount = 3
+	maxFaultRoundCount     = 100
+	loweringRoundInterval  = 10 * time.Millisecond
 )
+
+// ErrPageAwaited fails a page read that needs a lower cached size, while a call that prevents the lowering waits for its page. A retry can succeed.
+var ErrPageAwaited = errors.New("a change of the file waits for the page")
 
 // pageState is the part of Cache that describes the cached pages.
 type pageState struct {
@@ -144,11 +148,21 @@ func (c *Cache) lowerForReadLocked(ctx context.Context, read pageRead, size int6
 		} else if time.Since(roundTime) >= loweringRoundInterval {
 			roundCount, roundTime = roundCount+1, time.Now()
 		}
-		if roundCount > maxLoweringRoundCount || roundCount > maxReadaheadRoundCount && read.endOffset > pagereads.RoundUp(read.offset+1) {
-			return fmt.Errorf("the kernel did not lower its cached size of inode %#x to %d in %d rounds: %w", c.inode, size, roundCount, syscall.EINTR)
+		if roundCount > c.getMaxRoundCount(read) {
+			return fmt.Errorf("lower the cached size of inode %#x to %d: %w", c.inode, size, ErrPageAwaited)
 		}
 	}
 	return ctx.Err()
+}
+
+func (c *Cache) getMaxRoundCount(read pageRead) int {
+	switch {
+	case read.endOffset > pagereads.RoundUp(read.offset+1):
+		return maxReadaheadRoundCount
+	case c.table.config.HasMappedPages:
+		return maxFaultRoundCount
+	}
+	return maxSpliceRoundCount
 }
 
 // mayStatHideBytesLocked reports whether a running stat may zero bytes below endOffset of a change that has
