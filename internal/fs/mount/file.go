@@ -21,6 +21,11 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		if input.Flags&unix.O_ACCMODE != unix.O_RDONLY {
+			if err := s.checkNotRunning(target); err != nil {
+				return err
+			}
+		}
 		// The kernel has checked O_NOATIME, which has no other effect.
 		flags := int(input.Flags &^ (kernelExecuteFlag | unix.O_NOATIME))
 		if input.Flags&kernelExecuteFlag != 0 {

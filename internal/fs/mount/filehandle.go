@@ -58,6 +58,7 @@ func (s *server) addFile(ctx context.Context, threadID uint32, out *fuse.OpenOut
 		return err
 	}
 	cache.AddHandle(handle.flags)
+	s.executions.countHandle(handle, 1)
 	if handle.flags&unix.O_APPEND != 0 {
 		s.nodes.AddAppender(target.Node)
 		cache.WatchSizeLimit(threadID)
@@ -121,6 +122,7 @@ func (s *server) releaseFile(ctx context.Context, handle *fileHandle) {
 	if handle.flags&unix.O_APPEND != 0 {
 		handle.node.RemoveAppender()
 	}
+	s.executions.countHandle(handle, -1)
 	s.getCache(handle.node).RemoveHandle(handle.flags)
 	_ = handle.transfers.AbortTransaction() // It fails only without a transaction.
 	if handle.mapping != nil {

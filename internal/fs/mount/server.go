@@ -70,6 +70,7 @@ type server struct {
 	nodes       *dentry.Table
 	resolver    *dentry.Resolver
 	files       handleTable[fileHandle]
+	executions  executionTable
 	gateFiles   handleTable[gateFile]
 	directories handleTable[fs.Directory]
 	queuedCalls *queuedCalls

@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // FindProcessID returns the process of threadID, or 0 if that is unknown.
@@ -37,5 +39,14 @@ func FindOpenPath(request Request) string {
 func listDescriptors(request Request) []uint32 {
 	return slices.DeleteFunc(listNumericNames(threadFile{request.ThreadID, "fd"}.getPath()), func(descriptor uint32) bool {
 		return verifyFile(request, int32(descriptor)) != nil
+	})
+}
+
+// IsProgramRunning reports whether the file with st_dev device and st_ino inode is the program of a process.
+func IsProgramRunning(device, inode uint64) bool {
+	return slices.ContainsFunc(listNumericNames("/proc"), func(processID uint32) bool {
+		var status unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, threadFile{processID, "exe"}.getPath(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+		return err == nil && status.Ino == inode && unix.Mkdev(status.Dev_major, status.Dev_minor) == device
 	})
 }
