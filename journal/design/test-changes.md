@@ -297,3 +297,51 @@ Models that wrote none of these changes read them. Changes that are not listed w
 | `TestMajorityThatJoinedAfterTheBackup...` | As strict as its first version. One restored node now stops such a majority again. |
 | `TestCopiedDirectoryWithEveryWriteKeepsItsID` | The same assertions. It no longer crashes the node before the acceptance. |
 | `make test-kernel` | Its former 30 minutes and 6 GiB are restored. |
+
+# Ninth review: the commits after c351041
+
+A reviewer who wrote none of these changes read every changed or deleted test, and ran the former version where it could be ported. Changes that are not listed were as strict or stricter. Nobody else has reviewed the restored tests, and the ports were not run against a planted bug.
+
+## Regressions that the changes had hidden
+
+| Change | Result of the former check |
+|---|---|
+| `TestTimeoutGrowsOnlyForAPeerThatStallsRepeatedly` has outages 4.5 s apart instead of 1.5 s | **Fails (T220).** After ten such outages, a detection takes 2.3 s instead of under 0.9 s. A shorter retention of the delay would bring back the [false suspicions](failure-detection.md), so `TestOutagesInQuickSuccessionDoNotPostponeADetection` is an expected failure, with a limit of 3 s. |
+| `TestFirstFaultAfterASharedLockClaimsTheMapping` faults a new page in each step | **Fails (T221).** `mmap` no longer drops pages, so a page that a read-only mapping has cached sends no request. `TestFirstFaultOfACachedPageClaimsTheMapping` is the expected failure. |
+| `TestCopyOfChangingFileHasNoUnwrittenBytes` silently repeated a splice after `EINTR` | **Failed 3 of 40 runs,** and none of 60 at c351041. The error was `EIO`, because `getStatus` replaced that `EINTR`, so the repetition never ran. The test now reports an `EINTR` as N36, and fails on any other error. |
+
+## Restored, and passing
+
+| Change | Verdict |
+|---|---|
+| A new test overwrote `acceptance/remount_test.go` | Both former tests are back, unchanged |
+| `TestDelegationsOfAllClientsFitOutsideTheReserve` assumed the lowest buffer limit | It now sums the granted limits |
+| 21 transfer tests ran only with small requests | 18 run with both sizes. The three that read the mount's counters passed once with the default size. |
+| Four tests were deleted with the splice barrier, the locked pages and the stable size | Ported to `expiryrace_test.go`. The polled pages now need a real outage, so that test has 5 rounds of 64 pages instead of 100 of 4, and waits for the unmapping. |
+| `TestRestoreScenarios` lacked the moved later node, and one order of starts | Three rows added |
+| `TestDetectedRollbackFormsNoMajorityWithAnOutdatedNode` crashed two nodes | It stops them again |
+
+## As strict
+
+| Change | Reason |
+|---|---|
+| `createChunkFiles` creates its files closed | That keeps the former layout. At c351041 the 32 open files had inode numbers with one prefix, and now they spread. |
+| The test of a move to a file's current name is a unit test | It forces the same call, and checks the two flags that could prevent a later move. `TestBindMountsOnFilesSurviveRemoteRenames` has the rename. |
+| The scripts of T5, T175, T217, T218 and T219 were deleted | Each has a Go test, and each script passed once on the new binary. Those of K1 and T94 need configurations that are now refused. |
+| The planted bugs | All 64 apply and compile. This review did not run the simulation with them. |
+
+## Weaker, by design
+
+| Change | Reason |
+|---|---|
+| No test expects `EDEADLK` for an uninspectable caller with two descriptions, or `EPERM` for its long asynchronous append | Such callers are refused unless `--allow-split-calls` is given, whose terms are in the failure model. |
+| Intercepted mounts have small requests and `AllowSplitCalls` | Their filters hide callers. Few forced orders therefore run with the default settings. |
+| Four ring tests are skipped on Linux 6.1 and 6.12, and three accept a refusal there | The mount no longer reconstructs the order of a ring. A refusal has no effect. |
+| The tests of writable mappings need Linux 6.12 instead of 6.6 | They need the mapping inode |
+| Forced orders of asynchronous requests, unprivileged mounts, inflated sizes, deferred copies and epochs | Their subjects are gone. With them went the only test that a drop writes pages back concurrently. |
+| The position after an append during an outage omits the appends of others | It became exact later. It now follows the rule for every other append. |
+| One restored node no longer stops a later majority, and three kinds of old store stay fenced until `node reset` | A restore is now a command |
+| An emptied later node does not start at once with both clusters | It may join either. Each outcome has a row. |
+| One peer that stalls repeatedly counts as slow | The majority rule is gone |
+| `TestDelegationEndsBeforeTheDisksAreFull` permits a second, smaller grant | It must end too, at proportionally less space |
+| The bound on all allowances is two windows instead of one | That test and its mechanism are both newer than c351041 |
