@@ -109,7 +109,7 @@ func TestRefreshOfManyFilesMakesBoundedCalls(t *testing.T) {
 		<-release.occurred
 	}))
 	cluster.Heal()
-	waitUntil(t, "the refreshes begin", func() bool { return callCount.Load() >= maxCallCount })
+	waitUntil(t, "the refreshes begin", func() bool { return callCount.Load() >= maxCallCount/2 }) // Two refreshes of one file make one call.
 	require.Never(t, func() bool { return callCount.Load() > maxCallCount }, time.Second, time.Millisecond)
 }
 

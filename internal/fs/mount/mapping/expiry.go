@@ -150,11 +150,19 @@ func (f *mappedFile) watchRenewal() (dropDuration time.Duration, isLate bool) {
 	return fileDropDuration + time.Duration(len(f.pages.fingerprints))*blockDropDuration + time.Duration(len(f.pages.copies))*copyDropDuration, true
 }
 
-// expireEarly starts the expiry if the subscription ends within dropDuration.
+// expireEarly starts the expiry if the subscription ends within dropDuration. That happens in ordinary failovers,
+// and a drop loses the bytes of a direct read into its page. So a file that can have stores only gets its writebacks answered.
 func (f *mappedFile) expireEarly(dropDuration time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if remaining := f.grantEnd.Sub(clock.Now()); !f.hasExpiredEarly && remaining > 0 && remaining < dropDuration {
+	switch remaining := f.grantEnd.Sub(clock.Now()); {
+	case f.hasExpiredEarly || remaining <= 0 || remaining >= dropDuration:
+	case !f.needsCopies && !f.mayHaveStores.Load():
 		f.hasExpiredEarly = f.server.tasks.StartTask(f.Expire)
+	default:
+		f.hasExpiredEarly = f.server.startStep(func(ctx context.Context) {
+			defer holdCount(&f.server.dropCount)()
+			clock.Sleep(ctx, remaining)
+		})
 	}
 }
