@@ -10,7 +10,7 @@
 | Which pages a change has replaced | A fingerprint of each cached page's extents. `chmod`, `link` and `utime` keep all pages. | Ranges in the notifications change the wire format, and an expiry loses them. |
 | Updating a page that may be dirty | `FUSE_NOTIFY_STORE` of the changed bytes. `FUSE_NOTIFY_RETRIEVE` decides a byte that a concurrent writeback shows with its former value. | A drop loses the bytes of a direct read that has pinned the page. `pwrite` needs the inode lock, which `msync` holds while it waits for other mounts. |
 | Flushing the stores before a call | An open and a close of the backing file | `sync_file_range` does not wait for FUSE writebacks before Linux 6.16. `fsync` consumes the error. |
-| Hundreds of dirty files at an expiry (T138) | The writeback starts at the first missed renewal, and the drop starts early by its estimated duration. | A longer wait of the writers |
+| Hundreds of dirty files at an expiry (T138) | The writeback starts at the first missed renewal, and several threads drop a large file. The drop of a read-only file starts early by its estimated duration. | An early drop of writable files lost asynchronous reads into them in 2 of 6 failovers. |
 
 **Costs.**
 
