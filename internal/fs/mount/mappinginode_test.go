@@ -317,7 +317,15 @@ func TestTruncationWithManyDirtyPagesOutlastsAnExpiry(t *testing.T) {
 	defer file.cluster.Heal()
 	isolation, storeBytes := newEvent(), startMappedWriter(t, file.path)
 	file.runAfterNextCommit(t, func() {
-		storeBytes()
+		stored := newEvent()
+		truncation.Go(func() {
+			storeBytes()
+			stored.signal()
+		})
+		select {
+		case <-stored.occurred:
+		case <-time.After(5 * time.Second): // A store can wait for a writeback, which waits for this subscriber.
+		}
 		file.cluster.Network.Isolate(file.mountClient.Name)
 		isolation.signal()
 	})
