@@ -16,9 +16,10 @@ func TestSpliceBesideAllocationsOutlastsAnExpiry(t *testing.T) {
 	file.write(t, make([]byte, 10*size), 0)
 	reader, writer, sink := openFile(t, file.path, unix.O_RDONLY), openFile(t, file.path, unix.O_WRONLY), openFile(t, "/dev/null", unix.O_WRONLY)
 	file.cluster.Network.Isolate(file.mountClient.Name)
+	allocatedSize := size
 	defer repeatInBackground(t, func() {
-		size++
-		assert.NoError(t, unix.Fallocate(writer, 0, 0, size))
+		allocatedSize++
+		assert.NoError(t, unix.Fallocate(writer, 0, 0, allocatedSize))
 	})()
 	var splice sync.WaitGroup
 	defer splice.Wait()

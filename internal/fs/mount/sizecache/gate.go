@@ -32,8 +32,8 @@ type gateState struct {
 	// The cached size was then at least outdatedSize, and the refresh found refreshedSize.
 	outdatedSize, refreshedSize int64
 	refreshTime                 time.Time
-	// admittedThreads holds the threads that have had an event since refreshTime. Their next call has the refreshed size.
-	admittedThreads map[uint32]struct{}
+	// minSizesByThread has the threads that have had an event since then, and a bound of the cached size for their next call.
+	minSizesByThread map[uint32]int64
 	// storeFollowerCount is positive while the cached pages may lack the stores to a mapping. isFollowingStores lasts until their drop begins.
 	storeFollowerCount int
 	isFollowingStores  bool
@@ -58,14 +58,17 @@ func (c *Cache) outdateLocked(includesSize bool) {
 		return
 	}
 	if !c.isSizeOutdated && (time.Since(c.refreshTime) > maxEventDelay || c.outdatedSize >= c.refreshedSize) {
-		c.outdatedSize, c.refreshedSize = noLimit, 0
+		c.outdatedSize, c.refreshedSize, c.minSizesByThread = noLimit, 0, map[uint32]int64{}
+	}
+	for threadID, size := range c.minSizesByThread {
+		c.minSizesByThread[threadID] = min(size, c.minSize)
 	}
 	c.isSizeOutdated, c.outdatedSize = true, min(c.outdatedSize, c.minSize)
 }
 
 func (c *Cache) recordRefreshLocked(period fs.CachePeriod) {
 	if c.refreshedPeriod, c.isOutdated = period, false; c.isSizeOutdated {
-		c.isSizeOutdated, c.refreshTime, c.admittedThreads = false, time.Now(), map[uint32]struct{}{}
+		c.isSizeOutdated, c.refreshTime = false, time.Now()
 		c.refreshedSize = max(c.refreshedSize, c.version.Length)
 	}
 }
@@ -150,12 +153,11 @@ func (t *Table) AdmitRead(event readgate.Event) error {
 // take for the end of the file. The kernel does that before the gate. Any other copy is at worst short.
 func (c *Cache) checkCopy(threadID uint32) error {
 	c.mutex.Lock()
-	_, isAdmitted := c.admittedThreads[threadID]
-	isRecent := time.Since(c.refreshTime) <= maxEventDelay
-	if isRecent && threadID != 0 {
-		c.admittedThreads[threadID] = struct{}{}
+	mayBeOutdated := c.isSizeOutdated || time.Since(c.refreshTime) <= maxEventDelay
+	outdatedSize, size := max(c.outdatedSize, c.minSizesByThread[threadID]), c.version.Length
+	if mayBeOutdated && threadID != 0 {
+		c.minSizesByThread[threadID] = c.minSize
 	}
-	outdatedSize, size, mayBeOutdated := c.outdatedSize, c.version.Length, c.isSizeOutdated || isRecent && !isAdmitted
 	if !c.isSizeOutdated {
 		size = min(size, c.refreshedSize)
 	}
