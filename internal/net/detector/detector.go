@@ -56,8 +56,8 @@ func (d *Detector) RestartWait() { d.waitDuration = 0 }
 // Tick records whether the caller expects bytes from the peer, and whether any have arrived since the previous tick.
 func (d *Detector) Tick(now time.Time, expectsBytes, hasReceivedBytes bool) State {
 	if hasReceivedBytes {
-		// The wait since the ping is a round trip too. It is the only one that connections with long transfers can measure.
-		d.RecordRoundTrip(max(d.waitDuration-d.GetPingTimeout(), 0), now)
+		// The wait since the ping is the only measurement on connections with long transfers.
+		d.estimator.recordWait(max(d.waitDuration-d.GetPingTimeout(), 0), now)
 	}
 	if d.waitDuration += TickInterval; hasReceivedBytes || !expectsBytes {
 		d.RestartWait()

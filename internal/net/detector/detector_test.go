@@ -65,14 +65,42 @@ func TestDelayConvergesToAnyRoundTripTime(t *testing.T) {
 	}
 }
 
-func TestDelayOutlastsFastRoundTripsBetweenStalls(t *testing.T) {
+func TestDelayEndsAfterOneSecondOfFastRoundTrips(t *testing.T) {
 	d := newTestDetector()
 	for range 4 {
 		d.recordRoundTrips(1, time.Second)
-		d.recordRoundTrips(300, 10*time.Millisecond)
+		d.recordRoundTrips(99, 10*time.Millisecond)
 	}
 	assert.Equal(t, time.Second, d.GetDelay())
-	d.recordRoundTrips(101, 10*time.Millisecond)
+	d.recordRoundTrips(1, 10*time.Millisecond)
+	assert.Zero(t, d.GetDelay())
+}
+
+// receiveBytes records the arrival of bytes in every tick of duration.
+func (d *testDetector) receiveBytes(duration time.Duration) {
+	for range duration / detector.TickInterval {
+		d.now = d.now.Add(detector.TickInterval)
+		d.Tick(d.now, true, true)
+	}
+}
+
+func TestSteadyBytesKeepTheDelayBetweenSlowRoundTrips(t *testing.T) {
+	d := newTestDetector()
+	for range 10 {
+		d.receiveBytes(3 * time.Second)
+		d.RecordRoundTrip(2*time.Second, d.now)
+	}
+	d.receiveBytes(3 * time.Second)
+	assert.Equal(t, 2*time.Second, d.GetDelay())
+	d.receiveBytes(time.Second)
+	assert.Zero(t, d.GetDelay(), "the delay must also end on a connection that times no ping")
+}
+
+func TestSteadyBytesEndTheDelayAfterOneFastRoundTrip(t *testing.T) {
+	d := newTestDetector()
+	d.recordRoundTrips(10, 2*time.Second)
+	d.recordRoundTrips(1, time.Millisecond)
+	d.receiveBytes(time.Second)
 	assert.Zero(t, d.GetDelay())
 }
 

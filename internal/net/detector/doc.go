@@ -4,6 +4,7 @@
 //
 // The delay of a peer is a round-trip time that the peer reaches repeatedly. It is 0 for a fast
 // peer. One pause or partition is one slow round trip, however long it lasts, and so causes no delay.
+// A peer that has answered fast for a second is fast again, so separate outages cause no delay either.
 // Each peer has its own delay: a slow peer never postpones the detection of a fast peer's failure.
 //
 // # Timeouts

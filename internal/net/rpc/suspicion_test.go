@@ -1,7 +1,6 @@
 package rpc_test
 
 import (
-	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // serverGroup is three servers, whose endpoints are named after their addresses.
@@ -59,13 +57,13 @@ func (g serverGroup) stallServers(serverCount, stallCount int, interval time.Dur
 }
 
 func TestTimeoutGrowsOnlyForAPeerThatStallsRepeatedly(t *testing.T) {
-	const shortInterval, longInterval = 150 * time.Millisecond, 4500 * time.Millisecond
+	const shortInterval, longInterval = 150 * time.Millisecond, 1500 * time.Millisecond
 	runWithServerGroup(t, func(t *testing.T, g serverGroup) {
 		require.False(t, g.stallServers(3, 10, longInterval), "separate outages must cause no delay")
 		require.Zero(t, g.client.GetDelay(g.addresses[0]))
 
 		require.True(t, g.stallServers(1, 3, shortInterval))
-		g.sendHeartbeats(longInterval + time.Second)
+		g.sendHeartbeats(longInterval)
 		require.Zero(t, g.client.GetDelay(g.addresses[0]))
 
 		require.True(t, g.stallServers(2, 6, shortInterval))
@@ -168,11 +166,5 @@ func TestOutagesInQuickSuccessionDoNotPostponeADetection(t *testing.T) {
 			detectionTime = time.Since(startTime)
 		}
 	})
-	require.Less(t, detectionTime, 3*time.Second)
-	knownbug.ExpectFailure(t, "T220", func() error {
-		if detectionTime > detectionLimit {
-			return fmt.Errorf("the detection took %v instead of %v", detectionTime, detectionLimit)
-		}
-		return nil
-	})
+	require.LessOrEqual(t, detectionTime, detectionLimit)
 }
