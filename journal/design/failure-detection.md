@@ -23,7 +23,24 @@ The prober gained nothing measurable here, because few ranges were still leaderl
 
 It is the second longest of the last 12 round trips of 0.2 s or more, where overlapping ones count once. A smoothed mean and variance, as in TCP, was rejected by reasoning: one pause of 8 s would postpone the detection of the next failure by seconds. For the same reason each round trip can raise the delay only to 0.4 s plus twice its value.
 
-**Cost.** A node that has stalled twice, with less than 4 s between, is suspected after 1.4 s instead of 0.6 s. After a third stall it is up to 3 s.
+**Cost.** A node that has stalled twice, with less than 1 s between, is suspected after 1.4 s instead of 0.6 s. After a third stall it is up to 3 s, until the node has answered fast for 1 s.
+
+## The end of a delay (T220)
+
+A delay first lasted for 4 s of fast answers. Outages 1.5 s apart then added up, and the next failure was detected after 2.3 s. Now a delay ends 1 s after the last slow round trip, if a fast one has followed, and that detection takes at most 0.7 s. Bytes without a timed round trip still need 4 s, because a link with a high latency delivers bytes steadily too.
+
+The same overload, in the order of the runs, on a shared machine with a load average of 30 to 85:
+
+| Delay ends after | Failed writes | Suspicions | Failover campaigns | Elections won | Bytes per byte | Expired sessions |
+|---|---|---|---|---|---|---|
+| 4 s | 0 | 22 | 669 | 209 | 2.58 | 0 |
+| 1 s | 0 | 22 | 586 | 155 | 2.25 | 2 |
+| 1 s | 0 | 17 | 348 | 163 | 2.00 | 0 |
+| 4 s | 0 | 6 | 21 | 12 | 1.56 | 0 |
+| 1 s | 0 | 29 | 362 | 130 | 2.27 | 0 |
+| 4 s | 0 | 6 | 106 | 44 | 1.68 | 0 |
+
+No write fails, but the medians of suspicions and campaigns are over three times as high. A starved node that answers fast for a second and then stalls looks like one with separate outages, so the promise of 2 s was given priority. Not tried: keeping the samples for 4 s after the delay has ended, so that one slow round trip restores it.
 
 ## What failed
 

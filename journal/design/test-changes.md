@@ -306,7 +306,7 @@ A reviewer who wrote none of these changes read every changed or deleted test, a
 
 | Change | Result of the former check |
 |---|---|
-| `TestTimeoutGrowsOnlyForAPeerThatStallsRepeatedly` has outages 4.5 s apart instead of 1.5 s | **Fails (T220).** After ten such outages, a detection takes 2.3 s instead of under 0.9 s. A shorter retention of the delay would bring back the [false suspicions](failure-detection.md), so `TestOutagesInQuickSuccessionDoNotPostponeADetection` is an expected failure, with a limit of 3 s. |
+| `TestTimeoutGrowsOnlyForAPeerThatStallsRepeatedly` has outages 4.5 s apart instead of 1.5 s | **Hid T220.** After ten such outages, a detection took 2.3 s instead of under 0.9 s. It is [fixed](failure-detection.md#the-end-of-a-delay-t220), and the outages are 1.5 s apart again. |
 | `TestFirstFaultAfterASharedLockClaimsTheMapping` faults a new page in each step | **Fails (T221).** `mmap` no longer drops pages, so a page that a read-only mapping has cached sends no request. `TestFirstFaultOfACachedPageClaimsTheMapping` is the expected failure. |
 | `TestCopyOfChangingFileHasNoUnwrittenBytes` silently repeated a splice after `EINTR` | **Failed 3 of 40 runs,** and none of 60 at c351041. The error was `EIO`, because `getStatus` replaced that `EINTR`, so the repetition never ran. The test now reports an `EINTR` as N36, and fails on any other error. |
 
