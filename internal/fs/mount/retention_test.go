@@ -60,7 +60,8 @@ func TestPathDescriptorAndBindMountKeepLocallyRemovedInode(t *testing.T) {
 	require.NoError(t, unix.Mount(mountPoint+"/replaced", bindPath, "", unix.MS_BIND, ""))
 	descriptor := openDescriptor(t, mountPoint+"/unlinked", unix.O_PATH)
 	releaseFiles := sync.OnceFunc(func() {
-		assert.NoError(t, errors.Join(unix.Close(descriptor), unix.Unmount(bindPath, unix.MNT_DETACH)))
+		// A mount namespace that another test has created meanwhile has a copy of the bind mount. Removing the mount point detaches every copy.
+		assert.NoError(t, errors.Join(unix.Close(descriptor), unix.Unmount(bindPath, unix.MNT_DETACH), unix.Unlink(bindPath)))
 	})
 	defer releaseFiles()
 
