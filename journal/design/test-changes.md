@@ -308,7 +308,7 @@ A reviewer who wrote none of these changes read every changed or deleted test, a
 |---|---|
 | `TestTimeoutGrowsOnlyForAPeerThatStallsRepeatedly` has outages 4.5 s apart instead of 1.5 s | **Hid T220.** After ten such outages, a detection took 2.3 s instead of under 0.9 s. It is [fixed](failure-detection.md#the-end-of-a-delay-t220), and the outages are 1.5 s apart again. |
 | `TestFirstFaultAfterASharedLockClaimsTheMapping` faults a new page in each step | **Fails (T221).** `mmap` no longer drops pages, so a page that a read-only mapping has cached sends no request. `TestFirstFaultOfACachedPageClaimsTheMapping` is the expected failure. |
-| `TestCopyOfChangingFileHasNoUnwrittenBytes` silently repeated a splice after `EINTR` | **Failed 3 of 40 runs,** and none of 60 at c351041. The error was `EIO`, because `getStatus` replaced that `EINTR`, so the repetition never ran. The test now reports an `EINTR` as N36, and fails on any other error. |
+| `TestCopyOfChangingFileHasNoUnwrittenBytes` silently repeated a splice after `EINTR` | **Failed 3 of 40 runs,** and none of 60 at c351041. The error was `EIO`, because `getStatus` replaced that `EINTR`, so the repetition never ran. The test now reports one `EINTR` as N36. Since cb6473c, which passes the `EINTR` on and shortens the wait, it **fails 16 of 60 runs**, because the repetition gets `EINTR` too. With the former 100 and 10 rounds, it failed 3 of 36 under less load. |
 
 ## Restored, and passing
 
