@@ -62,7 +62,11 @@ func (s *staging) storeIntent(intent *wire.Extent, payload *buffer.Buffer) error
 // attemptIntent sends payload to the range of target. With an error, it returns the target of the next attempt, or nil.
 func (s *staging) attemptIntent(target *wire.Extent, payload *buffer.Buffer, findAlternative func() *wire.Extent) (_ *wire.Extent, err error) {
 	if target.IsCoded {
-		if err = s.store.chunks.CommitCodedPayload(s.pieceContext, s.buildIntent(target), payload); errors.Is(err, chunkclient.ErrNotCoded) {
+		commitPayload := s.store.chunks.AttemptCodedPayload
+		if s.store.requiresCode {
+			commitPayload = s.store.chunks.CommitCodedPayload
+		}
+		if err = commitPayload(s.pieceContext, s.buildIntent(target), payload); errors.Is(err, chunkclient.ErrNotCoded) {
 			return findAlternative(), err
 		}
 		return nil, err

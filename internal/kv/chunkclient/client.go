@@ -39,6 +39,8 @@ type writeState struct {
 	overdueBytes *semaphore.Weighted
 	// failingNodes get no coded write.
 	failingNodes faultHistory
+	// outlierTimes maps a node ID to the time.Time at which it was last found to be an outlier.
+	outlierTimes sync.Map
 	// fullTimes maps a node ID to the time.Time at which it last refused a part for lack of space.
 	fullTimes  sync.Map
 	hedges     hedgeBudget

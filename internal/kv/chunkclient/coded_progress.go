@@ -54,6 +54,8 @@ func (b *hedgeBudget) takeBytes(length int64) bool {
 type codedProgress struct {
 	// majorityTime is when more than half of the fragments were first stored, or zero.
 	majorityTime time.Time
+	// othersStoredTime is when all fragments but one were first stored, or zero.
+	othersStoredTime time.Time
 	// These bound the latest period in which some member has seemed to have failed.
 	firstFailureTime, lastFailureTime time.Time
 }
@@ -86,6 +88,11 @@ func (w *payloadWrite) checkCodedProgress(route *wire.Route) error {
 	}
 	if w.majorityTime.IsZero() || time.Since(w.majorityTime) < probeDelay {
 		return nil
+	}
+	if w.avoidsOutlier {
+		if err := w.checkOutlier(descriptor); err != nil {
+			return err
+		}
 	}
 	return w.checkLateMembers(pendingMembers)
 }

@@ -7,7 +7,8 @@
 // A write sends each member its copy or fragment under a credit of that member (transfer.go), proposes
 // the key, and ends once a write quorum has acknowledged one generation of the range (write.go).
 // A coded write needs every member, so it returns ErrNotCoded when one has failed, and its
-// caller stores the bytes elsewhere. It waits for a member that is only slow (coded_progress.go).
+// caller stores the bytes elsewhere. It waits for a member that is only slow (coded_progress.go),
+// unless the other members are far faster and have spare capacity (outlier.go).
 //
 // # Reads
 //

@@ -1,6 +1,7 @@
 package chunkclient
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -14,6 +15,7 @@ type RangeHealth struct {
 	// IsKnown is false if no route is cached. The other fields are then zero.
 	IsKnown, HasLeader bool
 	// IsComplete reports that the range accepts payloads, and that no member of a write quorum has failed.
+	// A coded range needs every member, so an outlier makes it incomplete too.
 	IsComplete bool
 	// IsShortOfSpace and IsUnderPressure describe the worst member.
 	IsShortOfSpace, IsUnderPressure bool
@@ -30,6 +32,9 @@ func (c *Client) RateRange(group uint64) RangeHealth {
 	descriptor := route.Range
 	lacksCode := wire.GetSpace(group) == wire.SpaceCoded && descriptor.Code == nil
 	health := RangeHealth{IsKnown: true, HasLeader: c.leaderless.hasLeader(route), IsComplete: !lacksCode && !descriptor.IsSealed && c.hasWorkingQuorum(descriptor)}
+	if descriptor.Code != nil && slices.ContainsFunc(descriptor.Replicas, c.isOutlier) {
+		health.IsComplete = false
+	}
 	for _, member := range descriptor.Replicas {
 		if fullTime, wasFull := c.fullTimes.Load(member.NodeId); wasFull && time.Since(fullTime.(time.Time)) < fullPeriod {
 			health.IsShortOfSpace = true

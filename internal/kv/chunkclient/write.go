@@ -40,6 +40,8 @@ type payloadWrite struct {
 	reference *wire.PayloadReference
 	// parts holds the fragments, or only the payload.
 	parts []*buffer.Buffer
+	// avoidsOutlier lets a coded write fail instead of waiting for an outlier.
+	avoidsOutlier bool
 	// sequence orders the credits of the parts among those of the client's other writes.
 	sequence  uint64
 	transfers map[recipient]*transfer
@@ -57,10 +59,10 @@ type payloadWrite struct {
 // CommitPayload applies operation, which must be an idempotent put, with data as its payload.
 // It sends data to every replica directly, and borrows it. It returns once a majority has synced both.
 func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
-	return c.writePayload(ctx, operation, wire.NewPayloadReference(data.Bytes()), []*buffer.Buffer{data})
+	return c.writePayload(ctx, operation, wire.NewPayloadReference(data.Bytes()), []*buffer.Buffer{data}, false)
 }
 
-func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, reference *wire.PayloadReference, parts []*buffer.Buffer) error {
+func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, reference *wire.PayloadReference, parts []*buffer.Buffer, avoidsOutlier bool) error {
 	if operation.GetPut() == nil {
 		return fmt.Errorf("%w: a payload needs a put operation", kvclient.ErrInvalidRequest)
 	}
@@ -69,7 +71,7 @@ func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, re
 	}
 	operation.GetPut().Payload = reference
 	w := &payloadWrite{
-		client: c, operation: operation, reference: reference, parts: parts, sequence: c.credits.NewSequence(),
+		client: c, operation: operation, reference: reference, parts: parts, avoidsOutlier: avoidsOutlier, sequence: c.credits.NewSequence(),
 		transfers: map[recipient]*transfer{}, progress: make(chan struct{}, 1), startTime: time.Now(),
 	}
 	err := w.collectAcknowledgements(ctx)

@@ -16,6 +16,8 @@ const (
 	stallLifetime = 2 * time.Second
 	// minProbeInterval applies to a node that is not known to be saturated.
 	minProbeInterval = 200 * time.Millisecond
+	// widespreadDivisor is the inverse of the largest share of saturated nodes whose load the others can take.
+	widespreadDivisor = 4
 )
 
 // PressureCache holds the latest pressure that a client has heard of each node address. It is safe for concurrent use.
@@ -46,7 +48,25 @@ func (c *PressureCache) RecordPressure(address string, pressure *wire.Pressure) 
 func (c *PressureCache) GetPressure(address string) *wire.Pressure {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	report, lifetime := c.reports[address], saturationLifetime
+	return c.reports[address].getCurrentPressure()
+}
+
+// IsSaturationWidespread reports whether more than one address, and more than one in widespreadDivisor, is saturated.
+func (c *PressureCache) IsSaturationWidespread() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	saturatedCount := 0
+	for _, report := range c.reports {
+		if report.getCurrentPressure().IsSaturated() {
+			saturatedCount++
+		}
+	}
+	return saturatedCount > max(1, len(c.reports)/widespreadDivisor)
+}
+
+// getCurrentPressure returns nil once the report has expired.
+func (report pressureReport) getCurrentPressure() *wire.Pressure {
+	lifetime := saturationLifetime
 	if report.pressure.GetIsStalled() {
 		lifetime = stallLifetime
 	}
