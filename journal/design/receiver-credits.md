@@ -42,3 +42,20 @@ Not measured by themselves: the deferred key, the rules for reads, the planner's
 ## Limits
 
 A node cannot tell its own slow link from several slow senders. A write waits up to 5 s longer for a saturated member that seems to have failed. Raft snapshots keep their own rate limit, and the repairs from a retired store take no credit.
+
+## One slow member (T113)
+
+**Problem.** With one link of nine at 8 Mbit/s and 100 small streams, calls stalled for 40 to 50 s and some gave `EIO`. The release had no error, and at most 7.5 s. A recalled delegation holder waited for that node's credit without bound, and the reader behind the recall timed out.
+
+**Decision.** A member is an outlier if its fragment alone is late, by 2 s and by eight times the duration of the others, and no other member is saturated. Writes then relocate or fall back outside the hedge budget, and avoid its coded ranges for 10 s. The rule is off while more than one node, and more than a quarter of those with a pressure report, are saturated. Recoding still waits. The bound of 5% therefore no longer covers a single outlier.
+
+| Build | Longest call in each fault period of 50 s | `EIO` | Overload run: errors, MiB/s, bytes per byte |
+|---|---|---|---|
+| Before, 9 nodes | 49.2 s, 54.3 s | 9 | |
+| Factor 8 (chosen), 9 nodes | 7.0 s, 21.8 s | 0 | 0, 54.9, 1.51 |
+| Factor 2, 9 nodes | 12.0 s, 10.5 s | 0 | 0, 54.3, 1.50 |
+| Factor 2, 7 nodes | 50.5 s, 12.3 s | 4 | |
+
+Each row is one run on a busy machine, with different slow nodes, so factor 2 is promising but unproven. An independent run with factor 8 had no error and 20.6 s. Factor 8 was not run on 7 nodes. `TestWriteAvoidsOneSlowLink` takes 4 s of virtual time, and 72 s without the rule.
+
+**Not fixed.** In the failed period on 7 nodes, metadata transactions went to the slow node throughout, so it had kept its leadership. The cause is not established. `LinkMonitor` subtracts queue time from its probes, which may hide a slow link under load. A reader behind a recall still has a plain timeout of 25 s. Three nodes with one slow and one killed give `EIO`, in the release too.
