@@ -191,7 +191,8 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 			destination := openFile(t, copyPath, unix.O_RDWR|unix.O_CREAT)
 			remainingAppendCount.Store(maxAppendsPerCopy)
 			length, err := unix.Sendfile(destination, reader, new(int64), mebibyte)
-			if errors.Is(err, unix.EINTR) {
+			// With N36, the append in progress and each remaining one can interrupt one attempt.
+			for retryCount := 0; errors.Is(err, unix.EINTR) && retryCount <= maxAppendsPerCopy; retryCount++ {
 				interruptionErr = err
 				length, err = unix.Sendfile(destination, reader, new(int64), mebibyte)
 			}
