@@ -85,6 +85,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [read-gate](design/read-gate.md) | How the read gate closes |  |
 | [read-leases](design/read-leases.md) | Read leases |  |
 | [real-tools](design/real-tools.md) | Real tools on the mount |  |
+| [receiver-credits](design/receiver-credits.md) | Flow control from the receiver |  |
 | [reclamation-epochs](design/reclamation-epochs.md) | An epoch orders opens and unlinks |  |
 | [recoding](design/recoding.md) | Choosing a chunk's space, and changing it later |  |
 | [replication-write-path](design/replication-write-path.md) | The write path of multi-Raft |  |
@@ -340,3 +341,5 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t217-outage-expires-view-leases](bugs/t217-outage-expires-view-leases.md) | T217: an outage expires the view leases of live readers |  |
 | [t218-isolation-aborts-transactions](bugs/t218-isolation-aborts-transactions.md) | T218: an isolated client loses its transactions |  |
 | [t219-recoding-fails-stopped-reader](bugs/t219-recoding-fails-stopped-reader.md) | T219: a recoding fails a stopped reader |  |
+| [t221-cached-page-hides-mapping](bugs/t221-cached-page-hides-mapping.md) | T221: a cached page hides a writable mapping |  |
+| [t222-stall-after-resets](bugs/t222-stall-after-resets.md) | T222: calls stall for 21 s after a burst of TCP resets |  |

@@ -345,3 +345,10 @@ A reviewer who wrote none of these changes read every changed or deleted test, a
 | One peer that stalls repeatedly counts as slow | The majority rule is gone |
 | `TestDelegationEndsBeforeTheDisksAreFull` permits a second, smaller grant | It must end too, at proportionally less space |
 | The bound on all allowances is two windows instead of one | That test and its mechanism are both newer than c351041 |
+
+## After the ninth review
+
+Nobody but their authors has checked these:
+
+- **`TestCopyOfChangingFileHasNoUnwrittenBytes` is weaker than at c351041**, where no `sendfile` could fail. It now repeats up to six interrupted attempts, and reports them as the expected failure N36. That records a regression and does not fix it. Remove the loop with the fix.
+- `TestDelayEndsAfterOneSecondOfFastRoundTrips` replaces `TestDelayOutlastsFastRoundTripsBetweenStalls`, which asserted the cause of T220.
