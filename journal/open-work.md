@@ -13,7 +13,7 @@ Speed work waits for the losses and wrong answers.
 | Wrong answer | T138, T57, K14 | Narrowed. T138 has fixes left to try. The others, and K18, should move to the failure model once their proofs are checked. |
 | Failed calls | N36 | A regression: a splice beside appends and remote truncations gives `EINTR`. [Its test is weaker](design/test-changes.md#after-the-ninth-review). By reading, an append waits for the locked page while its unproved raise forbids the lowering (`sizecache/lowering.go`). |
 | Failed calls | [T222](bugs/t222-stall-after-resets.md) | A regression: 21 s stalls and `EIO` after TCP resets. No test. |
-| Failed calls | T113 | One link of 8 Mbit/s among nine nodes: no `EIO` since 07e5ad6, but `open` took 20.6 s against 7.5 s in version 3. Three nodes, one slow and one killed, give `EIO`, as in version 3. |
+| Failed calls | T113 | Partly a regression. With one link of 8 Mbit/s, `open` took 21 s on nine nodes, against 7.5 s in version 3. On seven, a variant of 07e5ad6 gave `EIO` because the slow node kept a leadership; `LinkMonitor` is suspected. One slow and one killed node give `EIO` on three nodes, as in version 3, and on seven. `outlierFactor = 2` shortened the stalls in one run. |
 | Failed calls | T91 | The read gate gives `EPERM` to the holder of a write lease |
 | Failed calls | K34, T44, T118, T26, T142, K20, N19, T13, T102, T204 | Unchanged or narrowed |
 
@@ -23,7 +23,7 @@ Speed work waits for the losses and wrong answers.
 |---|---|---|
 | Mount changes A to E, and explicit restores | Built | The table above |
 | Each fix has a test that fails in version 3 | Most were seen failing | Not seen for T25, T82, T165, T175, G5 and the start-up refusals. The restore table does not compile on version 3. |
-| The defect scripts, without `load/` | 107 of 114 at 5a5d2af; none shows its bug | `k1_append_flags_unreadable`, `k3_failed_aio_truncates_appends` and `failed_append_then_plain_overwrite` end in the intended refusal. `restored_cluster_reuses_inodes` is ported. `renewal_ignores_replaced_nodes` stops at an expired admin certificate (K39's new rule) and needs a port. `dead_drive_not_replaced` and `stalled_drive` failed their set-up. |
+| The defect scripts, without `load/` | 107 of 114 at 5a5d2af; none shows its bug | `k1_append_flags_unreadable`, `k3_failed_aio_truncates_appends` and `failed_append_then_plain_overwrite` end in the intended refusal. `restored_cluster_reuses_inodes` is ported. `renewal_ignores_replaced_nodes` stops at an expired admin certificate (K39's new rule) and needs a port. `dead_drive_not_replaced` and `stalled_drive` failed their set-up, which needs `mkfs.xfs`. |
 | pjdfstest | 8,798 of 8,798 at a00e87f | Repeat |
 | The concurrent test with faults, 20 minutes | 12 minutes on five seeds, before the last fixes | The full run |
 | The mount's tests on Linux 6.1 and 6.12 | Subsets only. Three timed out on 6.1 under emulation. | The full runs |
