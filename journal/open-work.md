@@ -24,6 +24,7 @@ Speed work waits for the losses and wrong answers.
 | Mount changes A to E, and explicit restores | Built | The table above |
 | Each fix has a test that fails in version 3 | Most were seen failing | Not seen for T25, T82, T165, T175, G5 and the start-up refusals. The restore table does not compile on version 3. |
 | The defect scripts, without `load/` | 107 of 114 at 5a5d2af; none shows its bug | `k1_append_flags_unreadable`, `k3_failed_aio_truncates_appends` and `failed_append_then_plain_overwrite` end in the intended refusal. `restored_cluster_reuses_inodes` is ported. `renewal_ignores_replaced_nodes` stops at an expired admin certificate (K39's new rule) and needs a port. `dead_drive_not_replaced` and `stalled_drive` failed their set-up, which needs `mkfs.xfs`. |
+| The promises under faults, by an independent tester | 304,000 recorded calls on 3, 7 and 9 nodes at 541a92d: no violation, one undecided history, and a clean `fsck` | T222 and T113, which it found earlier |
 | pjdfstest | 8,798 of 8,798 at a00e87f | Repeat |
 | The concurrent test with faults, 20 minutes | 12 minutes on five seeds, before the last fixes | The full run |
 | The mount's tests on Linux 6.1 and 6.12 | Subsets only. Three timed out on 6.1 under emulation. | The full runs |

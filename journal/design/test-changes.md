@@ -352,3 +352,6 @@ Nobody but their authors has checked these:
 
 - **`TestCopyOfChangingFileHasNoUnwrittenBytes` is weaker than at c351041**, where no `sendfile` could fail. It now repeats up to six interrupted attempts, and reports them as the expected failure N36. That records a regression and does not fix it. Remove the loop with the fix.
 - `TestDelayEndsAfterOneSecondOfFastRoundTrips` replaces `TestDelayOutlastsFastRoundTripsBetweenStalls`, which asserted the cause of T220.
+- `TestSmallConcurrentWriteChangesShareCommits` failed 4 of 100 runs since it counts requests instead of commits, because each call of the deliberately failed commit reads the size. It now counts in a round without that failure, under the same limit, and checks the bytes of both rounds.
+- `TestTopFindsBusiestClientAndKeepsNamesText` failed once with a sample that had a commit and no upload, probably because the interval began between them. It now waits for a sample with both, which is weaker than requiring that of the first.
+- `TestPathDescriptorAndBindMountKeepLocallyRemovedInode` also unlinks its mount point, to detach the copies in other tests' namespaces.

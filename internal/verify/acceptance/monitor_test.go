@@ -119,14 +119,14 @@ func TestTopFindsBusiestClientAndKeepsNamesText(t *testing.T) {
 			UploadedBytesPerSecond float64 `json:"uploaded_bytes_per_second"`
 		}
 	}
-	waitUntil(t, "a sample has a write", func() bool {
+	// A write counts at its commit, which on a busy machine can be one interval after its upload.
+	waitUntil(t, "a sample has a write and the upload of its copies", func() bool {
 		c.decodeOutput(&sample, "top", "--count", "1", "--interval", "500ms", "--limit", "2")
-		return sample.WrittenBytesPerSecond > mebibyte/2
+		return sample.WrittenBytesPerSecond > mebibyte/2 && sample.Clients[0].UploadedBytesPerSecond > sample.WrittenBytesPerSecond
 	})
 	assert.Equal(t, []int{3, 2, 2}, []int{sample.NodeCount, len(sample.Nodes), len(sample.Ranges)})
 	assert.Positive(t, sample.P99Seconds)
 	assert.Contains(t, sample.Clients[0].Name, escapedUnsafeName)
-	assert.Greater(t, sample.Clients[0].UploadedBytesPerSecond, sample.WrittenBytesPerSecond)
 
 	var text string
 	waitUntil(t, "the text lists the client", func() bool {
