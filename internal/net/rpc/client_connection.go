@@ -80,6 +80,7 @@ func (c *clientConnection) run() {
 		c.fail(err)
 		return
 	}
+	disableKeepalive(connection)
 
 	c.peer.mutex.Lock()
 	if c.ctx.Err() == nil {
@@ -214,6 +215,9 @@ func (c *clientConnection) fail(cause error) {
 
 func (c *clientConnection) closeLocked(cause error) {
 	c.peer.slots[c.slot] = nil
+	if c.peer.timedPingSlot == c.slot {
+		c.peer.timedPingTime = time.Time{}
+	}
 	c.cancel()
 	for _, callID := range c.writer.stop() {
 		// A faulty server can answer a request that is still in the queue.

@@ -31,6 +31,10 @@
 // After 5 s, or when a dial fails, the peer has failed. Its connections then close,
 // and calls fail until a background probe completes a handshake.
 //
+// A connection that has been reset only at the server fails with its next packet, which is a ping,
+// or a TCP keepalive probe during the handshake. A connection whose packets are dropped closes
+// after 5 s, even if the peer answers on other connections.
+//
 // A connection whose calls are all long polls expects an answer only every 2 s, which
 // adds that time to the detection until any other frame is sent to the peer.
 //

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 )
 
@@ -35,7 +36,7 @@ type TCPNetwork struct{}
 
 // Listen implements Network.
 func (TCPNetwork) Listen(address string) (net.Listener, error) {
-	// TCP keepalives are off in both directions, because each side closes idle connections itself.
+	// TCP keepalives are off, because the server closes inactive connections itself.
 	config := net.ListenConfig{KeepAlive: -1}
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
@@ -49,10 +50,24 @@ func WrapTCPListener(listener net.Listener) net.Listener {
 	return tcpListener{listener}
 }
 
-// Dial implements Network.
+// handshakeKeepalive exposes a connection that has been reset only at the server, while the client awaits a step of the handshake
+// and so cannot send a ping. The server's kernel answers the probes. Count is the maximum, which leaves timeouts to the monitor.
+var handshakeKeepalive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 127}
+
+// Dial implements Network. The connection sends TCP keepalive probes until disableKeepalive.
 func (TCPNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAliveConfig: handshakeKeepalive}
 	return newTCPConnection(dialer.DialContext(ctx, "tcp", address))
+}
+
+// disableKeepalive follows the handshake, from which on pings replace the probes.
+func disableKeepalive(connection net.Conn) {
+	switch connection := connection.(type) {
+	case *tcpConnection:
+		_ = connection.Conn.(*net.TCPConn).SetKeepAlive(false) // It fails only for a closed connection.
+	case *isolatingConnection:
+		disableKeepalive(connection.Conn)
+	}
 }
 
 type tcpListener struct{ net.Listener }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 )
 
 // A slot is the position of a connection in its peer. Control, request and record have
@@ -150,7 +149,6 @@ func (p *peer) markFailedLocked(cause error) {
 
 func (p *peer) closeConnectionsLocked(cause error) {
 	p.detector.RestartWait()
-	p.timedPingTime = time.Time{}
 	for _, connection := range p.slots {
 		if connection != nil {
 			connection.closeLocked(cause)

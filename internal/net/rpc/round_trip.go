@@ -28,6 +28,8 @@ type roundTripState struct {
 	timedPingID uint64
 	// timedPingTime is zero unless that pong is awaited.
 	timedPingTime time.Time
+	// timedPingSlot is the slot of the connection that has sent the ping.
+	timedPingSlot int
 }
 
 func (c *clientConnection) sendPingLocked(now time.Time) {
@@ -36,7 +38,7 @@ func (c *clientConnection) sendPingLocked(now time.Time) {
 	awaitsPong := now.Sub(p.timedPingTime) < detector.FailureTimeout.Scale(p.detector.GetDelay())
 	if waitsBehindTransfers := c.slot >= firstDownloadSlot; !waitsBehindTransfers && !awaitsPong {
 		p.timedPingID++
-		ping.callID, p.timedPingTime = p.timedPingID, now
+		ping.callID, p.timedPingTime, p.timedPingSlot = p.timedPingID, now, c.slot
 	}
 	c.durationSincePing, c.hasUnansweredPing = 0, true
 	c.writer.enqueue(allocateFrame(ping))
