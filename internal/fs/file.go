@@ -279,21 +279,21 @@ func (file *File) CopyRange(ctx context.Context, credentials Credentials, source
 	if source.GetInode() == file.GetInode() && offset < sourceOffset+length && sourceOffset-length < offset {
 		return 0, fmt.Errorf("copy of %d bytes from offset %d to offset %d of one file overlaps: %w", length, sourceOffset, offset, syscall.EINVAL)
 	}
-	if err := file.Write(ctx, credentials, &viewReader{ctx, view, sourceOffset}, offset, length); err != nil {
+	if err := file.Write(ctx, credentials, &copySource{ctx, view.ReadAt, sourceOffset}, offset, length); err != nil {
 		return 0, err
 	}
 	return length, nil
 }
 
-// viewReader is an io.ReaderAt for the bytes of view from offset.
-type viewReader struct {
+// copySource is an io.ReaderAt for the bytes of readAt from offset.
+type copySource struct {
 	ctx    context.Context
-	view   *View
+	readAt func(ctx context.Context, destination []byte, offset int64) (int, error)
 	offset int64
 }
 
-func (r *viewReader) ReadAt(destination []byte, offset int64) (int, error) {
-	count, err := r.view.ReadAt(r.ctx, destination, r.offset+offset)
+func (r *copySource) ReadAt(destination []byte, offset int64) (int, error) {
+	count, err := r.readAt(r.ctx, destination, r.offset+offset)
 	if err == nil && count < len(destination) {
 		err = io.EOF
 	}

@@ -28,6 +28,10 @@ func (f *FileSystem) GetAttributes(ctx context.Context, inode uint64) (*Attribut
 // ListAttributes returns the latest attributes of each of inodes, with one
 // request per range. The element of a reclaimed inode is nil.
 func (f *FileSystem) ListAttributes(ctx context.Context, inodes []uint64) ([]*Attributes, error) {
+	return listAttributes(ctx, f.kv.ReadCached, inodes, f.cache.recordValue)
+}
+
+func listAttributes(ctx context.Context, read kvclient.ReadFunc, inodes []uint64, recordAccess func(storeKey, *wire.Value)) ([]*Attributes, error) {
 	const batchLength = 1024
 	attributes := make([]*Attributes, 0, len(inodes))
 	for len(attributes) < len(inodes) {
@@ -36,14 +40,14 @@ func (f *FileSystem) ListAttributes(ctx context.Context, inodes []uint64) ([]*At
 		for _, inode := range batch {
 			reads = append(reads, kvclient.ReadKey(inode, schema.AccessKey()), kvclient.ReadKey(inode, schema.StatKey()))
 		}
-		results, err := f.kv.ReadCached(ctx, reads...)
+		results, err := read(ctx, reads...)
 		if err != nil {
 			return nil, err
 		}
 		for index, inode := range batch {
 			var element *Attributes
 			if access := results[2*index].Value; access != nil {
-				f.cache.recordValue(makeAccessKey(inode), access)
+				recordAccess(makeAccessKey(inode), access)
 				element = makeAttributes(decodeAccess(inode, access), results[2*index+1].Value)
 			}
 			attributes = append(attributes, element)
@@ -91,10 +95,17 @@ func (f *FileSystem) CheckAccess(ctx context.Context, credentials Credentials, i
 // ReadSymlink returns the target of a symbolic link.
 func (f *FileSystem) ReadSymlink(ctx context.Context, inode uint64) (string, error) {
 	access, _, err := f.readWithAccess(ctx, inode)
-	if err == nil && access.getType() != syscall.S_IFLNK {
-		err = fmt.Errorf("inode %#x is not a symbolic link: %w", inode, syscall.EINVAL)
+	if err != nil {
+		return "", err
 	}
-	return access.target, err
+	return access.getTarget()
+}
+
+func (r accessRecord) getTarget() (string, error) {
+	if r.getType() != syscall.S_IFLNK {
+		return "", fmt.Errorf("inode %#x is not a symbolic link: %w", r.inode, syscall.EINVAL)
+	}
+	return r.target, nil
 }
 
 // WatchInode returns once the Attributes.Version of inode differs from version,

@@ -98,13 +98,27 @@ func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inod
 	if err != nil {
 		return nil, err
 	}
-	if err := credentials.checkXattrPermission(access, name, MayRead); err != nil {
+	return credentials.decodeXattr(access, name, results[0].Value)
+}
+
+// decodeXattr returns the attribute in value, which may be nil, if the caller may read it.
+func (c Credentials) decodeXattr(access accessRecord, name string, value *wire.Value) ([]byte, error) {
+	if err := c.checkXattrPermission(access, name, MayRead); err != nil {
 		return nil, err
 	}
-	if !isXattrSet(results[0].Value) {
-		return nil, newXattrError(inode, name, syscall.ENODATA)
+	if !isXattrSet(value) {
+		return nil, newXattrError(access.inode, name, syscall.ENODATA)
 	}
-	return bytes.Clone(results[0].Value.Data), nil
+	return bytes.Clone(value.Data), nil
+}
+
+func (c Credentials) listVisibleXattrs(rows []*wire.Row) (names []string) {
+	for _, row := range rows {
+		if name := schema.ParseName(row.Key); isXattrSet(row.Value) && (c.isAdministrator() || !strings.HasPrefix(name, trustedXattrPrefix)) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // ListXattrs returns the names of the extended attributes that the caller may see, in byte order.
@@ -114,11 +128,7 @@ func (f *FileSystem) ListXattrs(ctx context.Context, credentials Credentials, in
 	}
 	var names []string
 	err := f.kv.VisitPrefix(ctx, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
-		for _, row := range rows {
-			if name := schema.ParseName(row.Key); isXattrSet(row.Value) && (credentials.isAdministrator() || !strings.HasPrefix(name, trustedXattrPrefix)) {
-				names = append(names, name)
-			}
-		}
+		names = append(names, credentials.listVisibleXattrs(rows)...)
 		return nil
 	})
 	return names, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -12,8 +13,12 @@ const seekPageSize = 256
 
 // SeekData returns the first offset at or after offset that is not in a hole, or ErrPastEnd.
 func (s *Store) SeekData(ctx context.Context, inode uint64, offset int64) (int64, error) {
+	return seekData(ctx, s.kv.Read, inode, offset)
+}
+
+func seekData(ctx context.Context, read kvclient.ReadFunc, inode uint64, offset int64) (int64, error) {
 	if offset >= 0 && offset < MaxFileSize {
-		results, err := s.kv.Read(ctx, BuildExtentRead(inode, &wire.ExtentScan{Offset: offset, EndOffset: MaxFileSize, ExtentLimit: 1, OmitsData: true}))
+		results, err := read(ctx, BuildExtentRead(inode, &wire.ExtentScan{Offset: offset, EndOffset: MaxFileSize, ExtentLimit: 1, OmitsData: true}))
 		if err != nil {
 			return 0, err
 		}
@@ -31,12 +36,16 @@ func (s *Store) SeekData(ctx context.Context, inode uint64, offset int64) (int64
 // the size of the file. It returns ErrPastEnd if offset is not below the size.
 // The bytes that it skips each held data at some time during the call.
 func (s *Store) SeekHole(ctx context.Context, inode uint64, offset int64) (int64, error) {
+	return seekHole(ctx, s.kv.Read, inode, offset)
+}
+
+func seekHole(ctx context.Context, read kvclient.ReadFunc, inode uint64, offset int64) (int64, error) {
 	errPastEnd := fmt.Errorf("seek hole from offset %d: %w", offset, ErrPastEnd)
 	if offset < 0 || offset >= MaxFileSize {
 		return 0, errPastEnd
 	}
 	holeOffset := offset
-	for page, err := range ScanExtents(ctx, s.kv.Read, inode, &wire.ExtentScan{Offset: offset, EndOffset: MaxFileSize, ExtentLimit: seekPageSize, OmitsData: true}) {
+	for page, err := range ScanExtents(ctx, read, inode, &wire.ExtentScan{Offset: offset, EndOffset: MaxFileSize, ExtentLimit: seekPageSize, OmitsData: true}) {
 		if err != nil {
 			return 0, err
 		}

@@ -51,23 +51,7 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 		}
 		var basic fuse.Attr
 		fillAttributes(&basic, target, attributes)
-		out.Statx = fuse.Statx{
-			Mask:      unix.STATX_BASIC_STATS | unix.STATX_BTIME,
-			Blksize:   basic.Blksize,
-			Nlink:     basic.Nlink,
-			Uid:       basic.Uid,
-			Gid:       basic.Gid,
-			Mode:      uint16(basic.Mode),
-			Ino:       basic.Ino,
-			Size:      basic.Size,
-			Blocks:    basic.Blocks,
-			Atime:     encodeTime(attributes.AccessTime),
-			Btime:     encodeTime(attributes.BirthTime),
-			Ctime:     encodeTime(attributes.ChangeTime),
-			Mtime:     encodeTime(attributes.ModifyTime),
-			RdevMajor: unix.Major(uint64(basic.Rdev)),
-			RdevMinor: unix.Minor(uint64(basic.Rdev)),
-		}
+		out.Statx = encodeStatx(&basic, attributes)
 		return s.syncPermissions(ctx, &input.InHeader, target)
 	})
 }
@@ -175,6 +159,10 @@ func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 }
 
 func encodeAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
+	encodeStat(out, target.IsRegular, attributes)
+}
+
+func encodeStat(out *fuse.Attr, isRegular bool, attributes *fs.Attributes) {
 	*out = fuse.Attr{
 		Ino:     attributes.Inode,
 		Size:    uint64(attributes.Size),
@@ -185,10 +173,31 @@ func encodeAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 		Rdev:    attributes.Device,
 		Blksize: preferredCallLength,
 	}
-	if target.IsRegular && attributes.Size > 0 {
+	if isRegular && attributes.Size > 0 {
 		out.Blksize = preferredReadLength
 	}
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
+}
+
+// encodeStatx takes the result of encodeStat for attributes.
+func encodeStatx(basic *fuse.Attr, attributes *fs.Attributes) fuse.Statx {
+	return fuse.Statx{
+		Mask:      unix.STATX_BASIC_STATS | unix.STATX_BTIME,
+		Blksize:   basic.Blksize,
+		Nlink:     basic.Nlink,
+		Uid:       basic.Uid,
+		Gid:       basic.Gid,
+		Mode:      uint16(basic.Mode),
+		Ino:       basic.Ino,
+		Size:      basic.Size,
+		Blocks:    basic.Blocks,
+		Atime:     encodeTime(attributes.AccessTime),
+		Btime:     encodeTime(attributes.BirthTime),
+		Ctime:     encodeTime(attributes.ChangeTime),
+		Mtime:     encodeTime(attributes.ModifyTime),
+		RdevMajor: unix.Major(uint64(basic.Rdev)),
+		RdevMinor: unix.Minor(uint64(basic.Rdev)),
+	}
 }
 
 func encodeTime(value time.Time) fuse.SxTime {

@@ -5,16 +5,33 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
 func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	source := s.files.find(input.FhIn)
+	if source == nil {
+		return 0, fuse.EBADF
+	}
+	return s.serveCopy(input, func(ctx context.Context, destination *fs.File, maxLength int64) (int64, error) {
+		if err := s.mappings.FlushStores(ctx, source.node.Inode); err != nil {
+			return 0, err
+		}
+		return destination.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), maxLength)
+	})
+}
+
+// copyFunction commits at most maxLength bytes of a source to destination, and returns the count.
+type copyFunction func(ctx context.Context, destination *fs.File, maxLength int64) (int64, error)
+
+func (s *server) serveCopy(input *fuse.CopyFileRangeIn, copyBytes copyFunction) (uint32, fuse.Status) {
 	if err := s.admitCaller(&input.InHeader); err != nil {
 		return 0, s.getStatus(&input.InHeader, err)
 	}
-	source, destination := s.files.find(input.FhIn), s.files.find(input.FhOut)
-	if source == nil || destination == nil {
+	destination := s.files.find(input.FhOut)
+	if destination == nil {
 		return 0, fuse.EBADF
 	}
 	if destination.transfers.HasTransaction() {
@@ -25,21 +42,19 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 	ctx := s.beginRequest(length)
 	ctx.header = &input.InHeader
 	defer s.endRequest(ctx, &input.InHeader)
-	length, err := s.copyRange(ctx, input, source, destination, length)
+	length, err := s.copyRange(ctx, input, copyBytes, destination, length)
 	return uint32(length), s.getRequestStatus(ctx, err)
 }
 
 // copyRange copies at most length bytes for input.
-func (s *server) copyRange(ctx context.Context, input *fuse.CopyFileRangeIn, source, destination *fileHandle, length int64) (int64, error) {
+func (s *server) copyRange(ctx context.Context, input *fuse.CopyFileRangeIn, copyBytes copyFunction, destination *fileHandle, length int64) (int64, error) {
 	target, offset := destination.node, int64(input.OffOut)
 	defer target.lockedRequests.beginRequest().endRequest()
 	defer s.getCache(target).BeginResize()()
-	for _, inode := range []uint64{source.node.Inode, target.Inode} {
-		if err := s.mappings.FlushStores(ctx, inode); err != nil {
-			return 0, err
-		}
+	if err := s.mappings.FlushStores(ctx, target.Inode); err != nil {
+		return 0, err
 	}
-	length, err := destination.fenceByProcess(input.Pid).CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), offset, length)
+	length, err := copyBytes(ctx, destination.fenceByProcess(input.Pid), length)
 	if err != nil || length == 0 {
 		return 0, err
 	}

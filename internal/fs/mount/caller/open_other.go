@@ -10,4 +10,6 @@ const (
 	systemCallLstat  = -5
 )
 
+var legacyCreatedPathNumbers map[int64]int
+
 var legacyPermissionOnlyCalls, legacyUncheckedTargetCalls []int64
