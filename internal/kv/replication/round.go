@@ -238,6 +238,7 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 			if r.leader != nil && r.leader.withholdCommitIndex(message, r.lease.getLeadership().isReady) {
 				continue
 			}
+			r.trimRepeatedProbe(message)
 			if !r.sendRaftMessage(message) && message.GetType() == raftpb.MsgApp {
 				r.raft.ReportUnreachable(message.GetTo())
 			}
