@@ -44,6 +44,8 @@ type Lock struct {
 	// IsMappingPending reports that the owner has no such mapping yet, but can make one unseen. It then
 	// only cannot share a lock with the users of another copy, as programs do before they map their shared memory.
 	IsMappingPending bool
+	// IsAttachment reports that the owner may use that mapping without another lock call. See sharedmemory.go.
+	IsAttachment bool
 	// DetectsDeadlock reports a record lock whose owner is a process. A cycle of waits for such locks fails one with EDEADLK.
 	DetectsDeadlock bool
 }
@@ -56,6 +58,8 @@ type lockHolder struct {
 	locks locktable.Table
 	// isReleased reports that owner has closed a file since its session ended. The holder then fences only file.
 	isReleased bool
+	// isAttached reports that one of its requests had Lock.IsAttachment.
+	isAttached bool
 }
 
 // lockRelease removes the locks of an owner.
@@ -187,18 +191,10 @@ func (file *File) trySetLock(ctx context.Context, lock Lock) (int64, error) {
 func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, lock Lock) (int64, error) {
 	f := file.fileSystem
 	var hasConflict bool
-	table, timestamp, err := f.updateOwnLocks(ctx, file.open, request.Owner.SessionID, func(table locktable.Table) (locktable.Table, error) {
+	table, timestamp, err := f.updateOwnLocks(ctx, file.open, request.Owner.SessionID, func(a *attempt, table locktable.Table) (_ locktable.Table, err error) {
 		if hasConflict = table.FindConflict(request) != nil; !hasConflict {
-			if lock.MappingID != 0 && request.Type != LockUnlock && !request.Owner.IsFlock {
-				var isPermitted bool
-				if lock.IsMappingPending {
-					isPermitted = !table.SharesLockWithOtherMapping(request, lock.MappingID)
-				} else {
-					table, isPermitted = table.ClaimMapping(request.Owner.SessionID, lock.MappingID)
-				}
-				if !isPermitted {
-					return nil, file.newMappingConflict()
-				}
+			if table, err = file.admitMappingUser(a, table, request, lock); err != nil {
+				return nil, err
 			}
 			if table = table.SetLock(request); len(table) > MaxLockCount {
 				return nil, fmt.Errorf("inode %#x has %d locks: %w", file.GetInode(), MaxLockCount, syscall.ENOLCK)
@@ -213,42 +209,12 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 	case err == nil && !table.HasOwner(request.Owner):
 		f.openTable.removeOwner(file.open, request.Owner)
 	case err == nil && !hasConflict, isUnavailable(err):
-		f.openTable.recordLock(file, request, err == nil)
+		f.openTable.recordLock(file, request, lock.IsAttachment, err == nil)
 	}
 	if err == nil && hasConflict {
 		err = fmt.Errorf("another owner has a lock on inode %#x: %w", file.GetInode(), syscall.EAGAIN)
 	}
 	return timestamp, err
-}
-
-func (file *File) newMappingConflict() error {
-	return fmt.Errorf("inode %#x is locked and mapped for writing elsewhere: %w", file.GetInode(), syscall.ENOLCK)
-}
-
-// ClaimMapping reports that the pending mapping of a granted lock now exists.
-// It fails with ENOLCK if the users of another copy share that lock.
-func (file *File) ClaimMapping(ctx context.Context, lock Lock) error {
-	request := lock.makeRequest(file.getLockSession())
-	if request.Owner.SessionID == 0 {
-		return nil
-	}
-	ctx, cancel := detachFromCall(ctx)
-	defer cancel()
-	return file.open.runExclusively(ctx, func(ctx context.Context) error {
-		_, _, err := file.fileSystem.updateOwnLocks(ctx, file.open, request.Owner.SessionID, func(table locktable.Table) (locktable.Table, error) {
-			if !table.HasOwner(request.Owner) {
-				return table, nil
-			}
-			for _, held := range table {
-				if held.Owner == request.Owner && table.SharesLockWithOtherMapping(held, lock.MappingID) {
-					return nil, file.newMappingConflict()
-				}
-			}
-			table, _ = table.ClaimMapping(request.Owner.SessionID, lock.MappingID)
-			return table, nil
-		})
-		return err
-	})
 }
 
 // ReleaseLocks releases the record locks of owner on the file's inode, as
@@ -272,7 +238,7 @@ func (file *File) releaseHolders(ctx context.Context, isSelected func(lockHolder
 
 // releaseScheduledLocks needs the inode's semaphore.
 func (f *FileSystem) releaseScheduledLocks(ctx context.Context, open *openInode) error {
-	keepTable := func(table locktable.Table) (locktable.Table, error) { return table, nil }
+	keepTable := func(_ *attempt, table locktable.Table) (locktable.Table, error) { return table, nil }
 	sessionID := f.session.id.Load()
 	if len(f.openTable.listScheduledReleases(open, sessionID)) == 0 {
 		return nil
@@ -286,7 +252,7 @@ func (f *FileSystem) releaseScheduledLocks(ctx context.Context, open *openInode)
 // updateOwnLocks applies the scheduled releases and then change, on condition that
 // sessionID still has its pin. It returns the resulting table and its version,
 // and needs the inode's semaphore.
-func (f *FileSystem) updateOwnLocks(ctx context.Context, open *openInode, sessionID uint64, change func(locktable.Table) (locktable.Table, error)) (locktable.Table, int64, error) {
+func (f *FileSystem) updateOwnLocks(ctx context.Context, open *openInode, sessionID uint64, change func(*attempt, locktable.Table) (locktable.Table, error)) (locktable.Table, int64, error) {
 	released := f.openTable.listScheduledReleases(open, f.session.id.Load())
 	var table locktable.Table
 	var timestamp int64
@@ -302,7 +268,7 @@ func (f *FileSystem) updateOwnLocks(ctx context.Context, open *openInode, sessio
 			for _, release := range released {
 				table = table.RetainIntervals(release.owner, f.openTable.listRetainedLocks(open, release))
 			}
-			return change(table)
+			return change(a, table)
 		})
 		return err
 	})

@@ -53,6 +53,8 @@ type openInode struct {
 	holders []lockHolder
 	// scheduledReleases are applied by the next change of the lock table.
 	scheduledReleases []lockRelease
+	// sharedMemory is reset by the last close. A mount drops the earlier pages at the next open with O_RDWR.
+	sharedMemory sharedMemoryState
 }
 
 func (o *openInode) runExclusively(ctx context.Context, action func(context.Context) error) error {
@@ -111,8 +113,9 @@ func (t *openTable) addHandle(inode uint64) *openInode {
 func (t *openTable) removeHandle(open *openInode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	open.handleCount--
-	open.isLinkable = open.isLinkable && open.handleCount > 0
+	if open.handleCount--; open.handleCount == 0 {
+		open.isLinkable, open.sharedMemory = false, sharedMemoryState{}
+	}
 	t.removeIfUnused(open)
 }
 
@@ -192,7 +195,7 @@ func (t *openTable) finishUnpin(open *openInode) {
 
 // recordLock follows a request through file that took effect or, unless isConfirmed, may have.
 // The caller holds the inode's semaphore.
-func (t *openTable) recordLock(file *File, request locktable.Lock, isConfirmed bool) {
+func (t *openTable) recordLock(file *File, request locktable.Lock, isAttachment, isConfirmed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	open := file.open
@@ -206,6 +209,7 @@ func (t *openTable) recordLock(file *File, request locktable.Lock, isConfirmed b
 		case holder.owner != request.Owner:
 		case holder.file == file && request.Type != locktable.Unlock:
 			holder.locks = holder.locks.SetLock(request)
+			holder.isAttached = holder.isAttached || isAttachment
 		case isConfirmed:
 			holder.locks = holder.locks.UnlockIntervals(request)
 		}

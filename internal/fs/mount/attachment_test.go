@@ -1,90 +1,145 @@
 package mount_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
-// lockAfterConflict opens path, fails to get an exclusive lock, and requests a shared one.
-func lockAfterConflict(t *testing.T, path string) (int, error) {
-	descriptor := openFile(t, path, unix.O_RDWR)
-	require.ErrorIs(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN)
-	return descriptor, setRecordLock(descriptor, unix.F_OFD_SETLKW, unix.F_RDLCK, 0, 1)
+const writableProtection = unix.PROT_READ | unix.PROT_WRITE
+
+// createSharedFile creates a file of size bytes, with a shared lock on byte 0 that fails every exclusive one.
+func createSharedFile(t *testing.T, path string, size int) {
+	writeFile(t, path, make([]byte, size))
+	require.NoError(t, setRecordLock(openFile(t, path, unix.O_RDONLY), unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
 }
 
-// loadFromNewMapping returns EFAULT where a load from a shared mapping at offset gives SIGBUS.
-func loadFromNewMapping(t *testing.T, descriptor int, offset int64, protection int) error {
-	mapping, err := unix.Mmap(descriptor, offset, 1, protection, unix.MAP_SHARED)
+// lockAfterConflict opens path, fails to get an exclusive lock of its first length bytes, and requests a shared one.
+// A length of 0 covers the whole file.
+func lockAfterConflict(t *testing.T, path string, length int64) (int, error) {
+	descriptor := openFile(t, path, unix.O_RDWR)
+	require.ErrorIs(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_WRLCK, 0, length), unix.EAGAIN)
+	return descriptor, setRecordLock(descriptor, unix.F_OFD_SETLKW, unix.F_RDLCK, 0, length)
+}
+
+// attachFile is a lockAfterConflict that must succeed.
+func attachFile(t *testing.T, path string, length int64) int {
+	descriptor, err := lockAfterConflict(t, path, length)
+	require.NoError(t, err)
+	return descriptor
+}
+
+// loadFromNewMapping returns EFAULT where a load from a shared mapping gives SIGBUS.
+func loadFromNewMapping(t *testing.T, descriptor, protection int) error {
+	mapping, err := unix.Mmap(descriptor, 0, 1, protection, unix.MAP_SHARED)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
 	return getError(unix.Write(openFile(t, t.TempDir()+"/output", unix.O_WRONLY|unix.O_CREAT), mapping))
 }
 
-// Both descriptors find another user and take their shared lock, as LMDB does, before either maps the file.
+// Both descriptors find another user and take their shared lock before either maps the file.
 func TestFirstFaultAfterASharedLockClaimsTheMapping(t *testing.T) {
 	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {
 		firstPath, secondPath := mounts.getPaths("file")
-		writeFile(t, firstPath, make([]byte, 8*mebibyte))
-		require.NoError(t, setRecordLock(openFile(t, firstPath, unix.O_RDONLY), unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
-		var offset int64
-		readMapping := func(descriptor, protection int) error {
-			offset += mebibyte / 2 // The fault of a page that has been cached since the lock sends no request (T221).
-			return loadFromNewMapping(t, descriptor, offset, protection)
-		}
-		cached, err := unix.Mmap(openFile(t, firstPath, unix.O_RDONLY), 0, 8*mebibyte, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
-		require.NoError(t, err)
-		require.NoError(t, unix.Munmap(cached))
-		first, err := lockAfterConflict(t, firstPath)
-		require.NoError(t, err)
-		second, err := lockAfterConflict(t, secondPath)
-		require.NoError(t, err)
+		createSharedFile(t, firstPath, 1)
+		first, second := attachFile(t, firstPath, 1), attachFile(t, secondPath, 1)
 
-		require.NoError(t, readMapping(second, unix.PROT_READ))
-		require.NoError(t, readMapping(first, unix.PROT_READ|unix.PROT_WRITE))
-		_, err = lockAfterConflict(t, secondPath)
-		require.ErrorIs(t, err, unix.ENOLCK)
-		require.ErrorIs(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), unix.EFAULT)
-		t.Run("a granted lock permits the mapping", func(t *testing.T) {
-			knownbug.ExpectFailure(t, "T118", func() error { return readMapping(second, unix.PROT_READ|unix.PROT_WRITE) })
-		})
+		require.NoError(t, loadFromNewMapping(t, first, writableProtection))
+		require.ErrorIs(t, getError(lockAfterConflict(t, secondPath, 1)), unix.ENOLCK)
+		require.ErrorIs(t, loadFromNewMapping(t, second, writableProtection), unix.EFAULT)
 		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_RDLCK, 1, 1))
-		require.ErrorIs(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), unix.EFAULT)
-		require.NoError(t, readMapping(second, unix.PROT_READ))
-		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 1))
-		require.NoError(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), "the shared lock has been released")
+		require.ErrorIs(t, loadFromNewMapping(t, second, unix.PROT_READ), unix.EFAULT)
+		require.ErrorIs(t, loadFromNewMapping(t, openFile(t, secondPath, unix.O_RDONLY), unix.PROT_READ), unix.EFAULT)
+		require.ErrorIs(t, loadFromNewMapping(t, second, writableProtection), unix.EFAULT)
+		require.Equal(t, []byte{0}, readAt(t, second, 1, 0))
+		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0))
+		require.NoError(t, loadFromNewMapping(t, second, writableProtection), "the locks have been released")
 
-		local, err := lockAfterConflict(t, firstPath)
-		require.NoError(t, err)
-		require.NoError(t, readMapping(local, unix.PROT_READ|unix.PROT_WRITE))
+		require.NoError(t, loadFromNewMapping(t, attachFile(t, firstPath, 1), writableProtection))
 	})
 }
 
-func TestFirstFaultOfACachedPageClaimsTheMapping(t *testing.T) {
+// A writable mapping of a cached page sends no request.
+func TestReadOnlyFaultAfterASharedLockClaimsTheMapping(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		for _, usesOtherDescriptor := range []bool{false, true} {
+			firstPath, secondPath := mounts.getPaths(fmt.Sprint(usesOtherDescriptor))
+			createSharedFile(t, firstPath, 8192)
+			first, second := attachFile(t, firstPath, 0), attachFile(t, secondPath, 0)
+			reader := second
+			if usesOtherDescriptor {
+				reader = openFile(t, secondPath, unix.O_RDONLY)
+			}
+			require.NoError(t, loadFromNewMapping(t, reader, unix.PROT_READ))
+			require.ErrorIs(t, loadFromNewMapping(t, first, writableProtection), unix.EFAULT)
+			require.NoError(t, loadFromNewMapping(t, second, writableProtection))
+		}
+	})
+}
+
+func TestSharedLockAfterAFaultClaimsTheMapping(t *testing.T) {
 	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {
 		firstPath, secondPath := mounts.getPaths("file")
-		writeFile(t, firstPath, []byte{0})
-		require.NoError(t, setRecordLock(openFile(t, firstPath, unix.O_RDONLY), unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
-		first, err := lockAfterConflict(t, firstPath)
-		require.NoError(t, err)
-		second, err := lockAfterConflict(t, secondPath)
-		require.NoError(t, err)
-		require.NoError(t, loadFromNewMapping(t, second, 0, unix.PROT_READ))
-		require.NoError(t, loadFromNewMapping(t, first, 0, unix.PROT_READ|unix.PROT_WRITE))
-		t.Run("the second writable mapping is refused", func(t *testing.T) {
-			// An expiry drops the page, which hides the bug.
-			knownbug.ExpectIntermittentFailure(t, "T221", func() error {
-				if loadFromNewMapping(t, second, 0, unix.PROT_READ|unix.PROT_WRITE) == nil {
-					return errors.New("both mounts have a record lock and a writable mapping")
-				}
-				return nil
-			})
-		})
+		createSharedFile(t, firstPath, 8192)
+		require.NoError(t, loadFromNewMapping(t, openFile(t, firstPath, unix.O_RDONLY), unix.PROT_READ))
+		second, first := attachFile(t, secondPath, 0), attachFile(t, firstPath, 0)
+		require.ErrorIs(t, loadFromNewMapping(t, second, writableProtection), unix.EFAULT)
+		require.NoError(t, loadFromNewMapping(t, first, writableProtection))
+	})
+}
+
+// The kernel keeps the pages of a closed file. Its RELEASE can precede or follow the next open.
+func TestPageOfAClosedFileHidesNoMapping(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		firstPath, secondPath := mounts.getPaths("file")
+		createSharedFile(t, firstPath, 8192)
+		closed := openDescriptor(t, secondPath, unix.O_RDWR)
+		require.NoError(t, loadFromNewMapping(t, closed, unix.PROT_READ))
+		require.NoError(t, unix.Close(closed))
+		first, second := attachFile(t, firstPath, 0), attachFile(t, secondPath, 0)
+		results := []error{loadFromNewMapping(t, first, writableProtection), loadFromNewMapping(t, second, writableProtection)}
+		require.ElementsMatch(t, []error{nil, unix.EFAULT}, results)
+	})
+}
+
+func TestLockOfLMDBIsRefusedBeforeAnyFault(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		firstPath, secondPath := mounts.getPaths("lock.mdb")
+		createSharedFile(t, firstPath, 8192)
+		second := attachFile(t, secondPath, 1)
+		first, err := lockAfterConflict(t, firstPath, 1)
+		require.ErrorIs(t, err, unix.ENOLCK)
+		require.NoError(t, loadFromNewMapping(t, second, writableProtection))
+
+		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0))
+		require.NoError(t, setRecordLock(first, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
+		require.ErrorIs(t, getError(lockAfterConflict(t, secondPath, 1)), unix.ENOLCK)
+		require.NoError(t, loadFromNewMapping(t, attachFile(t, firstPath, 1), writableProtection))
+	})
+}
+
+func TestReadersShareLocksAcrossMounts(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		for name, testCase := range map[string]struct{ size, lockLength int }{"cache": {8192, 0}, "lock": {0, 1}, "pid": {8, 1}} {
+			createSharedFile(t, mounts[0]+"/"+name, testCase.size)
+			for _, mountPoint := range mounts {
+				descriptor := attachFile(t, mountPoint+"/"+name, int64(testCase.lockLength))
+				require.Len(t, readAt(t, descriptor, 8192, 0), testCase.size)
+			}
+		}
+		createSharedFile(t, mounts[0]+"/mapped", 8192)
+		for _, mountPoint := range mounts {
+			descriptor := openFile(t, mountPoint+"/mapped", unix.O_RDWR)
+			require.NoError(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
+			require.NoError(t, loadFromNewMapping(t, descriptor, unix.PROT_READ))
+		}
 	})
 }

@@ -90,8 +90,7 @@ func (s *server) openMappingHandle(ctx context.Context, threadID uint32, handle 
 	}
 	handle.mapping, err = s.mappings.OpenHandle(ctx, mapping.OpenRequest{
 		File: handle.file, BaseName: cmp.Or(s.nodes.GetBaseName(handle.node.Node), "unnamed"), ThreadID: threadID, Flags: handle.flags, Version: version,
-		BeforePageRead: func(ctx context.Context, threadID uint32) error { return s.claimAttachedMapping(ctx, threadID, handle) },
-		OnClose:        func(ctx context.Context) { s.closeFile(ctx, handle.file) },
+		OnClose: func(ctx context.Context) { s.closeFile(ctx, handle.file) },
 	})
 	return err
 }

@@ -18,8 +18,6 @@ type OpenRequest struct {
 	ThreadID, Flags uint32
 	// Version is the one that the open has read.
 	Version fs.ContentVersion
-	// BeforePageRead can fail a fault of threadID in a mapping of this open file description.
-	BeforePageRead func(ctx context.Context, threadID uint32) error
 	// OnClose is called once Handle.Release has been, and all mappings of the description have ended. It must close File.
 	OnClose func(context.Context)
 }
@@ -155,9 +153,6 @@ func (f *mappedFile) claimHandle(threadID, flags uint32) *Handle {
 	}
 	return nil
 }
-
-// DropPages makes the next access to each page call a BeforePageRead.
-func (h *Handle) DropPages() { h.file.dropPages(pagereads.NewSuffix(0)) }
 
 // dropUncopiedPages precedes the first possible store, because nothing would tell it from the other bytes of such a page.
 func (f *mappedFile) dropUncopiedPages() {

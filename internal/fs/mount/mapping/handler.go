@@ -116,7 +116,7 @@ func (h *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte
 	h.server.readCount.Add(1)
 	ctx, cancel := h.server.config.NewReadContext(input.Pid)
 	defer cancel()
-	if err := h.getBackingFile(input.Fh).readPages(ctx, input.Pid, destination, int64(input.Offset)); err != nil {
+	if err := h.getBackingFile(input.Fh).readPages(ctx, destination, int64(input.Offset)); err != nil {
 		return nil, h.getStatus(&input.InHeader, err)
 	}
 	return fuse.ReadResultData(destination), fuse.OK

@@ -12,14 +12,17 @@ import (
 // repeats a readahead page by page. A short reply would lower the kernel's size to the middle of a page.
 var errBeyondEnd = errors.New("the page is beyond the end of the file")
 
-func (b backingFile) readPages(ctx context.Context, threadID uint32, destination []byte, offset int64) error {
+func (b backingFile) readPages(ctx context.Context, destination []byte, offset int64) error {
 	f, source := b.file, b.file.content
 	ctx, read := f.reads.BeginRead(ctx, offset, len(destination))
 	defer read.End()
 	set, err := f.recordPageRead(offset + int64(len(destination)))
-	if err == nil && b.handle != nil {
+	if b.handle != nil {
 		// Each description has a readahead of its own.
-		source, err = b.handle.request.File, b.handle.request.BeforePageRead(ctx, threadID)
+		source = b.handle.request.File
+	}
+	if err == nil {
+		err = source.AdmitPageRead(ctx)
 	}
 	for isAccepted := false; err == nil && !isAccepted; {
 		read.BeginAttempt()
