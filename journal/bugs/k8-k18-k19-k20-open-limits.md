@@ -1,6 +1,6 @@
 # K8, K18 to K20: what stays open, and why
 
-**Found by** reviews of the kernel's source and of the mount. The sources below are those of Linux 6.12.124. Each has a test that is expected to fail, in `knownbugs_calls_test.go` or `outcome_test.go`.
+**Found by** reviews of the kernel's source and of the mount. The sources below are those of Linux 6.12.124. Each but K18 has a test that is expected to fail, in `knownbugs_calls_test.go` or `outcome_test.go`.
 
 | ID | Bug | State |
 |---|---|---|
@@ -11,7 +11,7 @@
 
 For K8, `vfs_write` can fail in `access_ok` or `rw_verify_area` before it calls the filesystem, and `fuse_direct_write_iter` only locks and unlocks the inode if `generic_write_checks` fails. The requests then equal those of a program that has made no such call, whose commit must succeed. The thread's `syscw` names no descriptor and no result, and omits the first two failures.
 
-K18 has no workaround by refusal either: the descriptor of a lock is that of every listing.
+K18 is in the failure model. Its proof was checked against the sources of 6.12.124 and of mainline commit 006ff749, and `TestLockOnDirectoryHoldsOnlyWithinItsMount` shows the same behaviour on 7.3, whose source was not available. If two mounts have an unlocked directory open, `LOCK_EX | LOCK_NB` must succeed on either, and neither mount learns of it, so both succeed. One refusal is possible, and was not built: each mount but one could hold its own local `flock` on every directory that several have open. That costs a commit for each `opendir`, and any listing elsewhere would make a free directory appear locked, which is another wrong answer.
 
 ## K19, case by case
 

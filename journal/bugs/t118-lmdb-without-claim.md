@@ -10,4 +10,6 @@ It applies only to a descriptor whose first lock is a shared one after a conflic
 
 **Cost.** One inspection and one transaction at that first fault, not timed. A descriptor with that sequence and a read-only mapping is inspected at each page read. An uninspectable one is presumed to map for writing.
 
+**Replaced** by the rule of [T221](t221-cached-page-hides-mapping.md), which inspects nothing and refuses LMDB at its lock.
+
 **Test.** `TestFirstFaultAfterASharedLockClaimsTheMapping`, which fails without the fix.

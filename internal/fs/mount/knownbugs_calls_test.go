@@ -23,18 +23,6 @@ func startMountPair(t *testing.T) (mounts mountPair) {
 	return mounts
 }
 
-func TestLockOnDirectoryExcludesOtherMounts(t *testing.T) {
-	mounts := startMountPair(t)
-	require.NoError(t, unix.Flock(openFile(t, mounts[0], unix.O_DIRECTORY), unix.LOCK_EX))
-	other := openFile(t, mounts[1], unix.O_DIRECTORY)
-	knownbug.ExpectFailure(t, "K18", func() error {
-		if unix.Flock(other, unix.LOCK_EX|unix.LOCK_NB) == nil {
-			return errors.New("both mounts hold an exclusive lock")
-		}
-		return nil
-	})
-}
-
 func TestNewOwnerChangesModeThroughOldDescriptor(t *testing.T) {
 	localPath, remotePath := startMountPair(t).getPaths("file")
 	descriptor := openFile(t, localPath, unix.O_WRONLY|unix.O_CREAT)
