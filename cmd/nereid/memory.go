@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -14,11 +15,13 @@ import (
 // in 1 GiB and a mount in 256 MiB. See journal/design/garbage-collection.md.
 const (
 	defaultNodeMemoryTarget  = 896 << 20
-	defaultMountMemoryTarget = 176 << 20
+	defaultMountMemoryTarget = 144 << 20
 	minMemoryTarget          = 1 << 20
 
 	// gcPercent trades memory below the target for fewer cycles, each of which also evicts pooled buffers.
 	gcPercent = 200
+	// earlierCycleCount cycles before the last one also count toward the estimate of the live memory.
+	earlierCycleCount = 2
 	// arenaShrinkInterval is the least time for which a burst keeps its large buffers.
 	arenaShrinkInterval = 10 * time.Second
 )
@@ -38,13 +41,17 @@ func configureGC(targetBytes int64) {
 
 // updateMemoryLimit runs after each cycle. It keeps the limit well above the live
 // memory, because near a fixed limit the collector would run without pause.
-func updateMemoryLimit(targetBytes int64) {
+//
+// A cycle counts everything that is allocated during it as live, so one slow cycle would raise the limit, and
+// thereby the process's peak. The estimate is therefore the minimum of this cycle's figure and earlierLiveBytes.
+func updateMemoryLimit(targetBytes int64, earlierLiveBytes ...int64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/total:bytes"},
 	}
 	metrics.Read(samples)
-	liveBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+	recentLiveBytes := append([]int64{int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())}, earlierLiveBytes...)
+	liveBytes := slices.Min(recentLiveBytes)
 	// The limit also covers the runtime's metadata and the free slots of partly used spans. Those can exceed half of liveBytes.
 	overheadBytes := int64(samples[len(samples)-1].Value.Uint64())
 	for _, sample := range samples[1 : len(samples)-1] {
@@ -52,5 +59,5 @@ func updateMemoryLimit(targetBytes int64) {
 	}
 	debug.SetMemoryLimit(max(targetBytes-buffer.GetArenaBytes(), liveBytes*3/2, overheadBytes+liveBytes*5/4))
 	// The next cycle frees this object. It holds a pointer so that it shares no allocation.
-	runtime.AddCleanup(new(*byte), updateMemoryLimit, targetBytes)
+	runtime.AddCleanup(new(*byte), func(kept []int64) { updateMemoryLimit(targetBytes, kept...) }, recentLiveBytes[:min(len(recentLiveBytes), earlierCycleCount)])
 }

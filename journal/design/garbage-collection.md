@@ -27,3 +27,22 @@ The node stayed far below its target in all three, so its peak depends on the li
 ## Decision
 
 `GOGC=200` with a soft memory limit, `--memory-target`. A fixed limit is dangerous: once the live heap approaches it, the collector takes up to half of the CPU, which would delay heartbeats. After each cycle the limit is therefore set to the target or 1.5 times the live memory, whichever is more. A process that outgrows its target runs as with `GOGC=50`.
+
+## 256 streams in one mount
+
+`TestManyStreamsFitInTheMemoryOfOneMount` peaked at 233 to 258 MiB on 32 processors, against its limit of 256. Near the peak, the mount held 30 MiB of program text, 52 MiB of arena, and a runtime of up to 178 MiB. That is 1.5 times the memory that counted as live: 64 MiB of records, 12 of stacks, 12 or more of pooled buffers, and whatever was allocated during the cycle.
+
+Each row adds one change to the row above. It is one run of that workload on a saturated machine, with a profiler attached, so differences under 10 MiB are within the noise.
+
+| Change | Reason | Peak, MiB |
+|---|---|---|
+| None | | 257 |
+| Checkpoints keep 4 MiB for a late replica, not 32 | The arena kept that peak for 10 to 20 s, while the heap grew | 246 |
+| 48 MiB of records, and a target of 144 MiB instead of 176 | | 228 |
+| Socket buffers start at 32 KiB, and all processors share the large ones | `sync.Pool` strands two for each processor. They occupied 20 MiB, and were a quarter of all allocated bytes. | 218 |
+| The arena also holds buffers of 256 KiB | Checkpoints shrink as streams are added, and then occupied the heap beside the arena | 199 |
+| The live memory is the minimum of three cycles | One slow cycle raised the limit. The test itself gave 198, 203 and 218 without this. | 190 |
+
+The test then gave 194 to 200 MiB in five runs. With one node stopped for two thirds of the time the peak was 203 MiB, and with all three 196.
+
+The cost in this workload is 10.5 cycles for 1,000 records instead of 6.6, and 6.0 records in a checkpoint instead of 6.7. Throughput was not compared. Recycling the records would remove most cycles. It was not tried, because readers and calls to a slow log node keep a record after its checkpoint, so each would need a reference.

@@ -12,7 +12,7 @@ const (
 	slabBytes     = 4 << 20
 	slabCount     = 32
 	// Smaller buffers carry most messages, and avoid the arena's mutex.
-	minArenaCapacity = 512 << 10
+	minArenaCapacity = 256 << 10
 )
 
 // arenaMemory is outside the heap, and occupies memory only where it was used.

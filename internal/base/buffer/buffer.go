@@ -5,16 +5,12 @@ package buffer
 
 import (
 	"math/bits"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 )
 
 // Alignment divides the address and the capacity of every buffer.
 const Alignment = 4096
-
-// pools[n] holds buffers with a capacity of Alignment<<n bytes.
-var pools [32]sync.Pool
 
 // Buffer is a byte slice with a reference count. A large buffer that is never
 // released keeps its slot in the arena, and later ones use the heap instead.
@@ -30,18 +26,26 @@ type Buffer struct {
 
 // Allocate returns a buffer of length bytes with one reference. Its content is arbitrary.
 func Allocate(length int) *Buffer {
-	poolIndex := getPoolIndex(length)
-	capacity := Alignment << poolIndex
-	buffer := sharedArena.allocateBuffer(capacity)
-	if buffer == nil {
-		buffer, _ = pools[poolIndex].Get().(*Buffer)
+	if buffer := sharedArena.allocateBuffer(GetCapacity(length)); buffer != nil {
+		return buffer.resetState(length)
 	}
+	return AllocateOnHeap(length)
+}
+
+// AllocateOnHeap is Allocate for a buffer that may be dropped without a Release.
+func AllocateOnHeap(length int) *Buffer {
+	buffer := pools[getPoolIndex(length)].takeBuffer()
 	if buffer == nil {
+		capacity := GetCapacity(length)
 		buffer = &Buffer{data: alignSlice(make([]byte, capacity+Alignment), Alignment)[:capacity:capacity]}
 	}
-	buffer.data = buffer.data[:length]
-	buffer.referenceCount.Store(1)
-	return buffer
+	return buffer.resetState(length)
+}
+
+func (b *Buffer) resetState(length int) *Buffer {
+	b.data = b.data[:length]
+	b.referenceCount.Store(1)
+	return b
 }
 
 // GetCapacity returns the capacity of a buffer of length bytes.
@@ -106,7 +110,7 @@ func (b *Buffer) Release() {
 	case referenceCount == 0 && b.arena != nil:
 		b.arena.freeSlot(b.arenaOffset)
 	case referenceCount == 0:
-		pools[getPoolIndex(cap(b.data))].Put(b)
+		pools[getPoolIndex(cap(b.data))].addBuffer(b)
 	case referenceCount < 0:
 		panic("buffer: Release without a reference")
 	}

@@ -37,6 +37,8 @@ type writeState struct {
 	isBackground bool
 	// overdueBytes limits the payloads that are committed but still on their way to a follower.
 	overdueBytes *semaphore.Weighted
+	// overdueCheckpointBytes replaces overdueBytes for the payloads of checkpoints.
+	overdueCheckpointBytes *semaphore.Weighted
 	// failingNodes get no coded write.
 	failingNodes faultHistory
 	// outlierTimes maps a node ID to the time.Time at which it was last found to be an outlier.
@@ -69,8 +71,11 @@ func New(kv *kvclient.Client) *Client {
 	router := kvclient.NewRouter(kv)
 	return &Client{
 		kv: kv, router: router, startTime: time.Now(),
-		writeState: writeState{credits: flowcontrol.NewSender(router.RPC, router.Pressures), overdueBytes: semaphore.NewWeighted(maxOverdueBytes)},
-		readState:  readState{layouts: newLayoutCache(), openBatches: map[fragmentBatchKey]*fragmentBatch{}},
+		writeState: writeState{
+			credits:      flowcontrol.NewSender(router.RPC, router.Pressures),
+			overdueBytes: semaphore.NewWeighted(maxOverdueBytes), overdueCheckpointBytes: semaphore.NewWeighted(maxOverdueCheckpointBytes),
+		},
+		readState: readState{layouts: newLayoutCache(), openBatches: map[fragmentBatchKey]*fragmentBatch{}},
 	}
 }
 

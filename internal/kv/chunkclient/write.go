@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -17,7 +19,9 @@ import (
 // makes it wait for followerTimeout is left to backfill while it counts as slow.
 const (
 	maxOverdueBytes = 32 << 20
-	followerTimeout = 500 * time.Millisecond
+	// maxOverdueCheckpointBytes is the limit for the payloads of checkpoints, whose writes have already returned.
+	maxOverdueCheckpointBytes = 4 << 20
+	followerTimeout           = 500 * time.Millisecond
 )
 
 const (
@@ -75,11 +79,15 @@ func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, re
 		transfers: map[recipient]*transfer{}, progress: make(chan struct{}, 1), startTime: time.Now(),
 	}
 	err := w.collectAcknowledgements(ctx)
+	overdueBytes := c.overdueBytes
+	if operation.RepeatsRecords {
+		overdueBytes = c.overdueCheckpointBytes
+	}
 	for target, transfer := range w.transfers {
 		if err != nil {
 			transfer.cancel()
 		} else {
-			c.finishTransfer(transfer, target.nodeID, int64(buffer.GetCapacity(reference.GetStoredLength())))
+			c.finishTransfer(transfer, target.nodeID, overdueBytes, int64(buffer.GetCapacity(reference.GetStoredLength())))
 		}
 	}
 	return err
@@ -219,14 +227,14 @@ func (w *payloadWrite) signalProgress() {
 }
 
 // finishTransfer applies flow control to a transfer that the write no longer needs.
-func (c *Client) finishTransfer(transfer *transfer, nodeID uint64, length int64) {
+func (c *Client) finishTransfer(transfer *transfer, nodeID uint64, overdueBytes *semaphore.Weighted, length int64) {
 	if transfer.isFinished() {
 		return
 	}
-	if c.overdueBytes.TryAcquire(length) {
+	if overdueBytes.TryAcquire(length) {
 		c.router.StartBackground(func() {
 			<-transfer.finished
-			c.overdueBytes.Release(length)
+			overdueBytes.Release(length)
 		})
 		return
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// socketBufferBytes is the most that one system call transfers.
 	socketBufferBytes = 256 << 10
+	// initialOutputBytes holds most batches. Buffers of this size come from their pool without a lock.
+	initialOutputBytes = 32 << 10
 	// readAheadThresholdBytes is the body length from which read-ahead saves system calls.
 	readAheadThresholdBytes = 64 << 10
 )
@@ -52,7 +54,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 		if !s.readsAhead || len(destination) >= readAheadThresholdBytes {
 			return s.receive(destination)
 		}
-		input := buffer.Allocate(socketBufferBytes)
+		input := buffer.AllocateOnHeap(socketBufferBytes)
 		receivedBytes, err := s.receive(input.Bytes())
 		if err != nil {
 			input.Release()
@@ -89,12 +91,17 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	if s.output == nil {
-		s.output = buffer.Allocate(socketBufferBytes)
+		s.output = buffer.AllocateOnHeap(initialOutputBytes)
 		s.output.Resize(0)
 	}
 	offset := len(s.output.Bytes())
 	if offset+len(data) > socketBufferBytes {
 		return 0, io.ErrShortBuffer
+	}
+	if initial := s.output; offset+len(data) > cap(initial.Bytes()) {
+		s.output = buffer.AllocateOnHeap(socketBufferBytes)
+		copy(s.output.Bytes(), initial.Bytes())
+		initial.Release()
 	}
 	s.output.Resize(offset + len(data))
 	return copy(s.output.Bytes()[offset:], data), nil

@@ -12,7 +12,7 @@ const (
 	LogRecordOverheadBytes = 256
 	// MaxHolderBytes limits the records that a holder has sent and not yet committed, and MaxClientRecordBytes those of all holders of a client.
 	MaxHolderBytes       = 12 << 20
-	MaxClientRecordBytes = 64 << 20
+	MaxClientRecordBytes = 48 << 20
 )
 
 // LogKey identifies a log.
