@@ -65,6 +65,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 	fileSystem.delegations = delegation.NewManager(delegation.Config{KV: config.KV, Store: fileSystem.content, Logger: logger})
 	fileSystem.openTable.newStream = fileSystem.delegations.NewStream
 	fileSystem.background.Go(func() { fileSystem.runHeartbeats(lifetime) })
+	fileSystem.background.Go(func() { clientSession.runKeepalives(lifetime, config.KV) })
 	return fileSystem, nil
 }
 

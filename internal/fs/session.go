@@ -35,7 +35,7 @@ type session struct {
 	semaphore *semaphore.Weighted
 	// passedEpoch is the epoch of the last pin round that succeeded.
 	passedEpoch atomic.Int64
-	// heartbeatTime is the start of the last heartbeat that succeeded.
+	// heartbeatTime is the latest start of a heartbeat or a keepalive that succeeded.
 	heartbeatTime atomic.Pointer[clock.Instant]
 	// isPinRoundRunning keeps the rounds from overlapping.
 	isPinRoundRunning atomic.Bool
@@ -51,6 +51,14 @@ func startSession(ctx context.Context, client *kvclient.Client) (*session, error
 	started.id.Store(sessionID)
 	started.heartbeatTime.Store(&startTime)
 	return started, nil
+}
+
+func (s *session) raiseHeartbeatTime(startTime clock.Instant) {
+	for {
+		if stored := s.heartbeatTime.Load(); !stored.Before(startTime) || s.heartbeatTime.CompareAndSwap(stored, &startTime) {
+			return
+		}
+	}
 }
 
 func registerSession(ctx context.Context, client *kvclient.Client) (uint64, error) {
@@ -149,7 +157,7 @@ func (f *FileSystem) sendHeartbeat(ctx context.Context) error {
 		return f.renewSession(ctx, sessionID)
 	}
 	if err == nil {
-		f.session.heartbeatTime.Store(&startTime)
+		f.session.raiseHeartbeatTime(startTime)
 	}
 	return err
 }

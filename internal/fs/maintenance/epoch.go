@@ -127,9 +127,12 @@ func (m *SessionMonitor) probeGroup(group uint64, hasAnswered *atomic.Bool) bool
 // ExpireSessions ends the unresponsive sessions among heartbeats, and returns the lowest epoch that the others have passed.
 // Their group was unavailable until outageEpoch.
 func (m *SessionMonitor) ExpireSessions(ctx context.Context, heartbeats []*wire.Row, currentEpoch, outageEpoch int64) (int64, error) {
+	if err := m.applyKeepalives(ctx, heartbeats); err != nil {
+		return 0, err
+	}
 	passedEpoch := currentEpoch
 	for _, row := range heartbeats {
-		if currentEpoch-max(outageEpoch, row.Value.GetField(schema.HeartbeatFieldObservedEpoch)) >= sessionTimeoutEpochs {
+		if !hasNewKeepalive(row) && currentEpoch-max(outageEpoch, row.Value.GetField(schema.HeartbeatFieldObservedEpoch)) >= sessionTimeoutEpochs {
 			sessionID := schema.ParseTrailingID(row.Key)
 			err := m.sessions.EndSession(ctx, sessionID, kvclient.IsUnchanged(row.Value))
 			if err == nil {
@@ -144,6 +147,32 @@ func (m *SessionMonitor) ExpireSessions(ctx context.Context, heartbeats []*wire.
 		passedEpoch = min(passedEpoch, row.Value.GetField(schema.HeartbeatFieldPassedEpoch))
 	}
 	return passedEpoch, nil
+}
+
+func hasNewKeepalive(heartbeat *wire.Row) bool {
+	return heartbeat.Value.GetField(schema.HeartbeatFieldKeepalive) > heartbeat.Value.GetField(schema.HeartbeatFieldAppliedKeepalive)
+}
+
+// applyKeepalives restarts the timeouts of the sessions that have sent a keepalive. It reads the epoch again,
+// because a client relies on a timeout that begins no earlier than its keepalive.
+func (m *SessionMonitor) applyKeepalives(ctx context.Context, heartbeats []*wire.Row) error {
+	if !slices.ContainsFunc(heartbeats, hasNewKeepalive) {
+		return nil
+	}
+	epoch, err := m.sessions.ReadEpoch(ctx)
+	if err != nil {
+		return err
+	}
+	var updates []*wire.Operation
+	for _, row := range heartbeats {
+		if hasNewKeepalive(row) {
+			updates = append(updates, kvclient.Update(schema.GetSessionGroup(schema.ParseTrailingID(row.Key)), row.Key,
+				kvclient.RaiseField(schema.HeartbeatFieldObservedEpoch, epoch.GetField(schema.EpochFieldCurrent)),
+				kvclient.RaiseField(schema.HeartbeatFieldAppliedKeepalive, row.Value.GetField(schema.HeartbeatFieldKeepalive)),
+			).WithGuards(kvclient.Exists()))
+		}
+	}
+	return m.kv.CommitByGroup(ctx, updates)
 }
 
 // newRemovalHandler makes each ended session a task, so that one whose inodes are unavailable delays no other.

@@ -29,11 +29,16 @@ const (
 
 // The fields of a heartbeat key.
 const (
-	// HeartbeatFieldObservedEpoch is the last epoch that the session read.
+	// HeartbeatFieldObservedEpoch is the last epoch that the session read, or that followed one of its keepalives.
 	HeartbeatFieldObservedEpoch = iota
 	// HeartbeatFieldPassedEpoch states that the session has pinned every inode
 	// that it opened before that epoch began and still has open.
 	HeartbeatFieldPassedEpoch
+	// HeartbeatFieldKeepalive is the number of the session's last keepalive, which is a heartbeat without an epoch.
+	HeartbeatFieldKeepalive
+	// HeartbeatFieldAppliedKeepalive is the number of the last keepalive for which
+	// the session monitor has raised HeartbeatFieldObservedEpoch.
+	HeartbeatFieldAppliedKeepalive
 )
 
 // InodeCounterKey returns the key in CounterGroup from which clients allocate inode numbers.

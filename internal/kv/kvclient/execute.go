@@ -235,6 +235,9 @@ func (c *Client) sendAttempt(
 	}
 	response := &wire.RangeResponse{}
 	method := getMethod(request)
+	if isUrgent(ctx) {
+		method.Class = rpc.ClassControl
+	}
 	if request.GetReadBytes() != nil && wire.GetSpace(request.Group) != wire.SpaceCoded {
 		var stop func()
 		ctx, stop = c.cancelIfSlowFollower(ctx, nodeID, request.Group)
