@@ -85,9 +85,7 @@ func (f *FileSystem) Close() {
 		f.background.Wait()
 		f.prefetcher.close()
 		f.content.Close()
-		ctx, cancel := context.WithTimeout(context.Background(), heartbeatInterval)
-		defer cancel()
-		if err := endSession(ctx, f.kv, f.session.id.Load(), kvclient.Exists()); err != nil && !isConditionError(err) {
+		if err := endOwnSession(f.kv, f.session.id.Load()); err != nil {
 			f.logger.Warn("could not end the session, so it will expire", "error", err)
 		}
 	})

@@ -101,8 +101,8 @@ func TestSubscriberWithOnlyLateGrantsBlocksNoWriter(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		file := cluster.openClient().openFile("file")
 		cache := addSlowCache(cluster, cluster.openClient())
-		// The delay rises in steps that cause no election. At the end, a heartbeat takes longer than it protects the registration.
-		for delay := 400 * time.Millisecond; delay <= 1100*time.Millisecond; delay += 100 * time.Millisecond {
+		// The delay rises in steps that cause no election. At the end, even a keepalive takes longer than it protects the registration.
+		for delay := 400 * time.Millisecond; delay <= 2200*time.Millisecond; delay += 100 * time.Millisecond {
 			cluster.Network.SetLatency(delay, 0)
 			time.Sleep(5 * time.Second)
 		}

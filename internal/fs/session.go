@@ -99,6 +99,18 @@ func endSession(ctx context.Context, client *kvclient.Client, sessionID uint64, 
 	return err
 }
 
+// endOwnSession waits for a slow range like any call, but only for heartbeatInterval in an outage.
+func endOwnSession(client *kvclient.Client, sessionID uint64) error {
+	ctx, cancel := clock.WithSlidingTimeout(context.Background(), heartbeatInterval, func() time.Time {
+		if client.ReachesMajority(schema.GetSessionGroup(sessionID)) {
+			return time.Now().Add(heartbeatInterval / 4)
+		}
+		return time.Time{}
+	})
+	defer cancel()
+	return kvclient.IgnoreConditionError(endSession(ctx, client, sessionID, kvclient.Exists()))
+}
+
 // isSessionLive reports whether sessionID has not ended. A session that has ended never returns.
 func isSessionLive(ctx context.Context, client *kvclient.Client, sessionID uint64) (bool, error) {
 	heartbeat, err := client.Get(ctx, schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID))

@@ -24,7 +24,7 @@ func WithCallProgress(ctx context.Context) (context.Context, *CallProgress) {
 	if progress := findCallProgress(ctx); progress != nil {
 		return ctx, progress
 	}
-	call := &callContext{Context: ctx}
+	call := &callContext{Context: ctx, progress: CallProgress{startTime: time.Now()}}
 	return call, &call.progress
 }
 
@@ -79,6 +79,8 @@ func (c *callContext) Value(key any) any {
 
 // CallProgress is shared by all timeouts of one call. It is safe for concurrent use.
 type CallProgress struct {
+	startTime time.Time
+
 	mutex sync.Mutex
 	waits []*queueWait
 	// lastTime is the latest advance that has been observed.
@@ -116,6 +118,9 @@ func (p *CallProgress) raiseLastTime(advanceTime time.Time) (lastTime time.Time)
 	}
 	return p.lastTime
 }
+
+// GetStartTime returns when the outermost layer of the call began.
+func (p *CallProgress) GetStartTime() time.Time { return p.startTime }
 
 // GetLastTime returns when a queue of the call last advanced, or the zero time.
 func (p *CallProgress) GetLastTime() time.Time { return p.getLastTime(0) }

@@ -109,6 +109,7 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 			step.End(ctx, fmt.Sprintf("%s of group %#x at %s%s", call.request.GetKindName(), call.request.Group, address, retry.describe()))
 		}
 	}(slowlog.BeginStep())
+	defer c.scaleCallTimeouts(ctx, call.request.Group)()
 	for {
 		if err := retry.wait(ctx); err != nil {
 			return nil, nil, fmt.Errorf("group %#x: %w", call.request.Group, err)

@@ -17,17 +17,6 @@ const (
 	slowPeriod = 5 * time.Second
 )
 
-// GetRangeDelay returns the delay (see package detector) within which the leader and a majority of the range of group answer.
-func (c *Client) GetRangeDelay(group uint64) time.Duration {
-	route := c.routes.Find(group)
-	majorityDelay := route.GetRange().ComputeMajorityDelay(func(member *wire.ReplicaDescriptor) (time.Duration, bool) {
-		address, isKnown := c.getAddress(member.NodeId)
-		return c.rpc.GetDelay(address), isKnown && c.rpc.IsReachable(address)
-	})
-	leaderAddress, _ := c.getAddress(route.GetLeaderNodeId())
-	return max(majorityDelay, c.rpc.GetDelay(leaderAddress))
-}
-
 func (c *Client) markSlow(nodeID uint64) {
 	c.slowUntil.Store(nodeID, time.Now().Add(slowPeriod))
 }

@@ -1,0 +1,51 @@
+package kvclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/detector"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// timeoutExtension is added to the timeouts of a call. It allows for new connections, an election and about ten commits.
+var timeoutExtension = detector.Timeout{RoundTripCount: 48}
+
+// GetRangeDelay returns the delay (see package detector) within which the leader and a majority of the range of group answer.
+func (c *Client) GetRangeDelay(group uint64) time.Duration {
+	route := c.routes.Find(group)
+	majorityDelay := route.GetRange().ComputeMajorityDelay(func(member *wire.ReplicaDescriptor) (time.Duration, bool) {
+		address, _ := c.getAddress(member.NodeId)
+		return c.rpc.GetDelay(address), c.reachesMember(member)
+	})
+	leaderAddress, _ := c.getAddress(route.GetLeaderNodeId())
+	return max(majorityDelay, c.rpc.GetDelay(leaderAddress))
+}
+
+// ReachesMajority reports whether the route of group is cached, and a majority of its members is neither suspected nor failed.
+func (c *Client) ReachesMajority(group uint64) bool {
+	route := c.routes.Find(group)
+	return route != nil && route.Range.HasMajority(c.reachesMember)
+}
+
+func (c *Client) reachesMember(member *wire.ReplicaDescriptor) bool {
+	address, isKnown := c.getAddress(member.NodeId)
+	return isKnown && c.rpc.IsReachable(address)
+}
+
+// scaleCallTimeouts extends the timeouts of the call of ctx by timeoutExtension for the delay of the range of group.
+// The extension counts from the start of the call, not of the request. A range without a majority gives none.
+func (c *Client) scaleCallTimeouts(ctx context.Context, group uint64) (endRequest func()) {
+	ctx, progress := clock.WithCallProgress(ctx)
+	return clock.BeginQueueWait(ctx, func() time.Time {
+		elapsed := time.Since(progress.GetStartTime())
+		if elapsed < clock.SlowTransferDuration || !c.ReachesMajority(group) {
+			return time.Time{}
+		}
+		if extension := timeoutExtension.Scale(c.GetRangeDelay(group)); extension > 0 {
+			return progress.GetStartTime().Add(min(elapsed, extension))
+		}
+		return time.Time{}
+	})
+}
