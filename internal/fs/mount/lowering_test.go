@@ -23,11 +23,11 @@ import (
 type growingFile struct {
 	ownCallInterceptor
 	remoteFile
-	beforeRead, afterWrite, afterSetAttr atomic.Pointer[func()]
-	fileSystem                           *fs.FileSystem
-	descriptor                           int
-	mapping                              []byte
-	calls                                sync.WaitGroup
+	beforeRead, beforeWrite, afterWrite, afterSetAttr atomic.Pointer[func()]
+	fileSystem                                        *fs.FileSystem
+	descriptor                                        int
+	mapping                                           []byte
+	calls                                             sync.WaitGroup
 }
 
 func startGrowingFile(t *testing.T) *growingFile {
@@ -72,6 +72,7 @@ func (f *growingFile) Read(cancel <-chan struct{}, input *fuse.ReadIn, destinati
 }
 
 func (f *growingFile) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	runHookOnce(&f.beforeWrite)
 	defer runHookOnce(&f.afterWrite)
 	return f.RawFileSystem.Write(cancel, input, data)
 }

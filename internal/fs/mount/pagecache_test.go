@@ -2,7 +2,6 @@ package mount_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -16,8 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func mapFile(t *testing.T, descriptor, length, protection, flags int) []byte {
@@ -182,7 +179,6 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 			}
 		})()
 		copyPath := t.TempDir() + "/copy"
-		var interruptionErr error
 		for range 200 {
 			remainingAppendCount.Store(math.MaxInt64)
 			writeAt(t, writer, bytes.Repeat([]byte("x"), 20000), 0)
@@ -191,19 +187,11 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 			destination := openFile(t, copyPath, unix.O_RDWR|unix.O_CREAT)
 			remainingAppendCount.Store(maxAppendsPerCopy)
 			length, err := unix.Sendfile(destination, reader, new(int64), mebibyte)
-			// With N36, the append in progress and each remaining one can interrupt one attempt.
-			for retryCount := 0; errors.Is(err, unix.EINTR) && retryCount <= maxAppendsPerCopy; retryCount++ {
-				interruptionErr = err
-				length, err = unix.Sendfile(destination, reader, new(int64), mebibyte)
-			}
 			require.NoError(t, err)
 			copied := string(readAt(t, destination, length, 0))
 			require.Contains(t, copied, "marker")
 			require.NotContains(t, copied, "\x00")
 		}
-		t.Run("no splice is interrupted", func(t *testing.T) {
-			knownbug.ExpectIntermittentFailure(t, "N36", func() error { return interruptionErr })
-		})
 	})
 }
 

@@ -41,6 +41,23 @@ func TestAppendAtAnOutdatedSizeExposesNoZeros(t *testing.T) {
 	require.Equal(t, "oldnew", string(getResult()))
 }
 
+// The append needs the page that the splice reads, before it raises the size from its outdated offset (N36).
+func TestSpliceAfterTruncationWaitsForOutdatedAppend(t *testing.T) {
+	file := startGrowingFile(t)
+	appender := openFile(t, file.path, unix.O_RDWR|unix.O_APPEND)
+	request, releaseRequest := blockNextCall(t, &file.beforeWrite)
+	reply, releaseReply := blockNextCall(t, &file.afterWrite)
+	file.calls.Go(func() { assert.NoError(t, getError(unix.Write(appender, []byte("new")))) })
+	request.wait(t, "request of the append")
+	truncateRemotely(t, openFileSystem(t, file.cluster), file.writer.GetInode(), 1)
+	releaseRequest()
+	reply.wait(t, "reply to the append")
+	getResult := startSplice(t, file.descriptor)
+	time.Sleep(5 * unblockedCallDelay) // A page read would fail within this time.
+	releaseReply()
+	require.Equal(t, "onew", string(getResult()))
+}
+
 // The stat would wait for a page read that needs a lower size, or restore the size from before the truncation.
 func TestPageReadOvertakesAnOutdatedLowering(t *testing.T) {
 	for name, isStatRunning := range map[string]bool{"before its stat": false, "during its stat": true} {

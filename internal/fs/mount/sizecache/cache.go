@@ -42,9 +42,9 @@ type Cache struct {
 	reads         pagereads.Table
 
 	// mutex guards the other fields, and changed announces each change of them.
-	mutex                    sync.Mutex
-	changed                  concurrent.Condition
-	handleCount, readerCount int
+	mutex                                   sync.Mutex
+	changed                                 concurrent.Condition
+	handleCount, readerCount, appenderCount int
 	// hasLimitedAppender is set by WatchSizeLimit, until handleCount is 0.
 	hasLimitedAppender bool
 	// set is nil unless the node has a reader or a limited appender.
@@ -66,19 +66,19 @@ type Cache struct {
 }
 
 // AddHandle records an open with flags. Refresh or, for a node without a kernel inode, InitializeSize must follow.
-func (c *Cache) AddHandle(flags uint32) {
-	c.changeUsers(func() {
-		if c.handleCount++; flags&unix.O_ACCMODE != unix.O_WRONLY {
-			c.readerCount++
-		}
-	})
-}
+func (c *Cache) AddHandle(flags uint32) { c.countHandles(flags, 1) }
 
 // RemoveHandle undoes AddHandle.
-func (c *Cache) RemoveHandle(flags uint32) {
+func (c *Cache) RemoveHandle(flags uint32) { c.countHandles(flags, -1) }
+
+func (c *Cache) countHandles(flags uint32, count int) {
 	c.changeUsers(func() {
-		if c.handleCount--; flags&unix.O_ACCMODE != unix.O_WRONLY {
-			c.readerCount--
+		c.handleCount += count
+		if flags&unix.O_ACCMODE != unix.O_WRONLY {
+			c.readerCount += count
+		}
+		if flags&unix.O_APPEND != 0 {
+			c.appenderCount += count
 		}
 		c.hasLimitedAppender = c.hasLimitedAppender && c.handleCount > 0
 	})
@@ -129,7 +129,7 @@ func (c *Cache) GetVersion() fs.ContentVersion {
 // confirmVersionLocked raises c.version to at least observed. If the node is subscribed, the writer of any later
 // version then waits for Refresh, throughout the returned period. The mutex is released meanwhile.
 func (c *Cache) confirmVersionLocked(ctx context.Context, observed fs.ContentVersion) (period fs.CachePeriod, err error) {
-	if set, needsEveryChange := c.set, c.hasPages || c.hasLimitedAppender; set != nil {
+	if set, needsEveryChange := c.set, c.hasPages || c.hasLimitedAppender || c.appenderCount > 0; set != nil {
 		c.mutex.Unlock()
 		observed, period, err = set.ConfirmPeriod(ctx, observed, needsEveryChange)
 		c.mutex.Lock()
@@ -141,6 +141,7 @@ func (c *Cache) confirmVersionLocked(ctx context.Context, observed fs.ContentVer
 func (c *Cache) observeVersionLocked(version fs.ContentVersion) {
 	if version.IsAfter(c.version) {
 		c.version = version
+		c.hasShrunk = c.hasShrunk || version.Length < c.maxSize
 		c.changed.Broadcast()
 	}
 }

@@ -6,12 +6,9 @@ package sizecache
 
 import (
 	"context"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
-
-const raiseTimeout = 200 * time.Millisecond
 
 // changeState is the part of Cache that describes the changes through its node.
 type changeState struct {
@@ -23,6 +20,8 @@ type changeState struct {
 	unappliedUpdate *unappliedUpdate
 	unappliedRaise  unappliedRaise
 	hasLockBarrier  bool
+	// hasShrunk is set by a version that may be shorter than the cached size, until a holder of the inode lock has seen that lowered.
+	hasShrunk bool
 }
 
 type unappliedUpdate struct {
@@ -100,17 +99,6 @@ func (c *Cache) applyRaiseLocked() {
 	c.changed.Broadcast()
 }
 
-// waitForRaiseLocked waits until no reply can raise the cached size beyond the end of the file. It has
-// a timeout, because the holder of the inode lock can be waiting for the caller. The mutex is released meanwhile.
-func (c *Cache) waitForRaiseLocked(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, raiseTimeout)
-	defer cancel()
-	for c.unappliedRaise.size > c.version.Length && ctx.Err() == nil {
-		c.startLockBarrierLocked()
-		_ = c.changed.Wait(ctx, &c.mutex)
-	}
-}
-
 // getUnappliedSizeLocked returns the size that a SETATTR reply may still set, or 0.
 func (c *Cache) getUnappliedSizeLocked() int64 {
 	if c.unappliedUpdate == nil {
@@ -131,15 +119,17 @@ func (c *Cache) startLockBarrierLocked() {
 		return
 	}
 	c.hasLockBarrier = true
-	update := c.unappliedUpdate
+	update, hasLocked := c.unappliedUpdate, false
 	c.startStepLocked(func() {
 		c.kernelInode.RunWithLock(func() {
 			c.RecordExclusiveRequest()
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.tryLoweringLocked(c.table.config.Lifetime)
+			hasLocked, c.hasShrunk = true, c.maxSize > c.version.Length
 		})
 	}, func() {
+		c.hasShrunk = c.hasShrunk && hasLocked
 		if c.hasLockBarrier = false; c.unappliedUpdate == update {
 			c.applyUpdateLocked() // The kernel has no inode.
 		}
@@ -233,6 +223,7 @@ func (c *Cache) CompleteUpdate(ctx context.Context, threadID uint32, version fs.
 			return 0, err
 		}
 	}
+	c.hasShrunk = false
 	c.recordLoweringLocked(version.Length)
 	c.allowSizeLocked(version.Length)
 	c.unappliedUpdate = &unappliedUpdate{threadID, c.watchRaisesLocked(version.Length), version.Length}

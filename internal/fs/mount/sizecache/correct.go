@@ -72,14 +72,14 @@ func (c *Cache) refresh(ctx context.Context, observed fs.ContentVersion) error {
 		c.recordRefreshLocked(period)
 	}
 	c.yieldToBufferedReadsLocked(ctx)
-	if c.maxSize <= c.version.Length {
+	if c.maxSize <= c.version.Length && !c.mayHaveOutdatedWriteLocked() {
 		return nil
 	}
 	c.mutex.Unlock()
 	err = c.table.loweringSlots.Acquire(ctx, 1)
 	if c.mutex.Lock(); err == nil {
 		defer c.table.loweringSlots.Release(1)
-		c.waitForRaiseLocked(ctx)
+		c.excludeOutdatedWritesLocked(ctx)
 		c.tryLoweringLocked(ctx)
 	}
 	return err

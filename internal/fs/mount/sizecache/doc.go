@@ -36,6 +36,7 @@
 //  3. A drop waits for the page reads that are not suspended.
 //  4. A raise waits for drops, for the mount's stats, and after a SETATTR, for the inode lock.
 //  5. The reply to a change waits for a raise. Its own arrival has proved that the inode lock was free.
+//  6. After a truncation, a splice waits at the gate for the writes that began before it (outdatedwrite.go).
 //
 // See journal/design/size-cache.md.
 package sizecache

@@ -104,20 +104,29 @@ func (c *Cache) Expire() {
 // IsBlocked implements fs.Cache. An expiry loses nothing here, so it can replace any slow refresh.
 func (c *Cache) IsBlocked() bool { return true }
 
-// needsGate reports whether a read of the node must wait for a refresh, and whether it must drop the pages.
-func (c *Cache) needsGate() (isOutdated, mayLackStores bool) {
+// gateReasons lists what a splice of a node needs first. The zero value needs no gate.
+type gateReasons struct {
+	isOutdated, mayLackStores, mayHaveOutdatedWrite bool
+}
+
+// findGateReasons also starts the steps that end those reasons.
+func (c *Cache) findGateReasons() gateReasons {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.recordLapseLocked() {
 		c.startRefresh()
 	}
-	return c.isOutdated, c.storeFollowerCount > 0
+	reasons := gateReasons{isOutdated: c.isOutdated, mayLackStores: c.storeFollowerCount > 0, mayHaveOutdatedWrite: c.mayHaveOutdatedWriteLocked()}
+	if reasons.mayHaveOutdatedWrite {
+		c.startLockBarrierLocked()
+	}
+	return reasons
 }
 
 // IsCurrent implements readgate.Policy.
 func (t *Table) IsCurrent() bool {
 	for _, cache := range t.subscribed.Range {
-		if isOutdated, mayLackStores := cache.(*Cache).needsGate(); isOutdated || mayLackStores {
+		if cache.(*Cache).findGateReasons() != (gateReasons{}) {
 			return false
 		}
 	}
@@ -131,22 +140,32 @@ func (t *Table) AdmitRead(event readgate.Event) error {
 		return nil
 	}
 	c := value.(*Cache)
-	isOutdated, mayLackStores := c.needsGate()
+	reasons := c.findGateReasons()
 	// A plain read sends a request in any case, which has its own timeout and error.
-	if (isOutdated || mayLackStores) && t.config.Inspector.IsReading(event.ThreadID, t.config.Connection.GetDevice(), c.inode) {
+	if reasons != (gateReasons{}) && t.config.Inspector.IsReading(event.ThreadID, t.config.Connection.GetDevice(), c.inode) {
 		return nil
 	}
-	if isOutdated {
-		ctx, cancel := t.config.NewReadContext(event.ThreadID)
-		defer cancel()
-		if err := c.refresh(ctx, fs.ContentVersion{}); err != nil {
+	if reasons.isOutdated || reasons.mayHaveOutdatedWrite {
+		if err := c.prepareSplice(event.ThreadID); err != nil {
 			return err
 		}
 	}
-	if mayLackStores {
+	if reasons.mayLackStores {
 		c.invalidatePages(0, pagereads.SkipSuspended)
 	}
 	return c.checkCopy(event.ThreadID)
+}
+
+// prepareSplice refreshes the cache for a call of threadID. That call holds no lock at the gate, so it can wait for any write.
+func (c *Cache) prepareSplice(threadID uint32) error {
+	ctx, cancel := c.table.config.NewReadContext(threadID)
+	defer cancel()
+	if err := c.refresh(ctx, fs.ContentVersion{}); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.waitForOutdatedWritesLocked(ctx)
 }
 
 // checkCopy fails a copy_file_range of threadID that an outdated size may have reduced to 0 bytes, which programs
