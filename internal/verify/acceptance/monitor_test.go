@@ -120,9 +120,11 @@ func TestTopFindsBusiestClientAndKeepsNamesText(t *testing.T) {
 		}
 	}
 	// A write counts at its commit, which on a busy machine can be one interval after its upload.
+	// That can at most double the ratio of uploaded to written bytes, so only a count of several copies reaches minUploadRatio.
+	const minUploadRatio = 2.25
 	waitUntil(t, "a sample has a write and the upload of its copies", func() bool {
 		c.decodeOutput(&sample, "top", "--count", "1", "--interval", "500ms", "--limit", "2")
-		return sample.WrittenBytesPerSecond > mebibyte/2 && sample.Clients[0].UploadedBytesPerSecond > sample.WrittenBytesPerSecond
+		return sample.WrittenBytesPerSecond > mebibyte/2 && sample.Clients[0].UploadedBytesPerSecond > minUploadRatio*sample.WrittenBytesPerSecond
 	})
 	assert.Equal(t, []int{3, 2, 2}, []int{sample.NodeCount, len(sample.Nodes), len(sample.Ranges)})
 	assert.Positive(t, sample.P99Seconds)
