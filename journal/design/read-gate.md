@@ -30,4 +30,4 @@ Since a needless closure is that cheap, the heartbeat can be strict. It is a tim
 | Reopen the gate from the heartbeat | It only shortens the exposure, reaches no bind mount, and its path would make `umount` fail with `EBUSY` at times. |
 | Keep a second descriptor of each open file, so that `F_SETLEASE` gives `EAGAIN` | A complete refusal, but every first open would cost another open and a descriptor. |
 
-Only the first was tried. The others were rejected by reasoning.
+Only the first was tried. The others were rejected by reasoning. The source of Linux 6.12 shows no further option: `create_fd` opens the file of every event, `leases_conflict` exempts no opener from a program's lease, and `check_conflicting_open` refuses a lease only beside another open file.

@@ -348,10 +348,12 @@ A reviewer who wrote none of these changes read every changed or deleted test, a
 
 ## After the ninth review
 
-Nobody but their authors has checked these:
+A reviewer who wrote none of these changes compared each with its former version. That reviewer also wrote the restorations, which nobody else has checked.
 
-- **`TestCopyOfChangingFileHasNoUnwrittenBytes` is weaker than at c351041**, where no `sendfile` could fail. It now repeats up to six interrupted attempts, and reports them as the expected failure N36. That records a regression and does not fix it. Remove the loop with the fix.
-- `TestDelayEndsAfterOneSecondOfFastRoundTrips` replaces `TestDelayOutlastsFastRoundTripsBetweenStalls`, which asserted the cause of T220.
-- `TestSmallConcurrentWriteChangesShareCommits` failed 4 of 100 runs since it counts requests instead of commits, because each call of the deliberately failed commit reads the size. It now counts in a round without that failure, under the same limit, and checks the bytes of both rounds.
-- `TestTopFindsBusiestClientAndKeepsNamesText` failed once with a sample that had a commit and no upload, probably because the interval began between them. It now waits for a sample with both, which is weaker than requiring that of the first.
-- `TestPathDescriptorAndBindMountKeepLocallyRemovedInode` also unlinks its mount point, to detach the copies in other tests' namespaces.
+| Change | Verdict |
+|---|---|
+| `TestCopyOfChangingFileHasNoUnwrittenBytes` repeated up to six interrupted splices (N36) | **Was weaker; restored.** No `sendfile` may fail, as at c351041. It passed 30 runs under load with [the fix](size-cache.md). |
+| `TestDelayEndsAfterOneSecondOfFastRoundTrips` replaces `TestDelayOutlastsFastRoundTripsBetweenStalls` | As strict. The retention changed on purpose (T220), and the test checks its end to one round trip. `TestSteadyBytesKeepTheDelayBetweenSlowRoundTrips` checks the remaining retention of 4 s. |
+| `TestSmallConcurrentWriteChangesShareCommits` counted requests only in a round without the failed commit | **Was weaker; restored.** Nothing bounded the commits after that failure. It now counts the commits that the nodes serve, with the workload and limit of c351041: 9 to 18 in 200 runs, against 64. |
+| `TestTopFindsBusiestClientAndKeepsNamesText` waited for a sample with more uploaded than written bytes | **Was weaker; tightened.** A count of one copy would have passed in some sample. The first sample can rightly lack the upload, so the test still waits, but for a ratio of 2.25, which one copy cannot reach. 20 runs had 2.88 to 3.14. |
+| `TestPathDescriptorAndBindMountKeepLocallyRemovedInode` also unlinks its mount point | As strict. The unlink is on the local filesystem, after the checks of retention, and both inodes must still be reclaimed. |
