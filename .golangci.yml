@@ -224,6 +224,15 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
+        fs-tools:
+          files: ["**/internal/fs/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/treecopy, desc: only commands use it }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/snapshotdiff, desc: only commands use it }
+        mount-level-3:
+          files: ["**/internal/fs/mount/*/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount/snapshotdir, desc: it wraps the whole live server }
         cluster-capacity:
           list-mode: lax
           files: ["**/internal/cluster/capacity/**", "!$test"]

@@ -8,13 +8,21 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
-// removalConcurrency bounds the files of one directory that RemoveAll removes at once.
-const removalConcurrency = 32
+const (
+	// removalConcurrency bounds the transactions that RemoveAll has in flight.
+	removalConcurrency = 32
+	// removalBatchLength bounds the files of one of them.
+	removalBatchLength = 64
+)
 
 // Remove removes a file, a symbolic link or an empty directory.
 func (c *Client) Remove(ctx context.Context, path string) error {
@@ -34,7 +42,7 @@ func (c *Client) removeName(ctx context.Context, parent uint64, name string) err
 	return err
 }
 
-// RemoveAll removes root and everything below it, one name per transaction. It
+// RemoveAll removes root and everything below it, in many transactions. It
 // follows no symbolic link below root. A missing root is not an error.
 func (c *Client) RemoveAll(ctx context.Context, root string) error {
 	if name := path.Base(root); root != "" && (name == "." || name == ".." || name == "/") {
@@ -46,7 +54,12 @@ func (c *Client) RemoveAll(ctx context.Context, root string) error {
 	} else if err != nil {
 		return newPathError("remove", root, err)
 	}
-	return c.removeTree(ctx, removalTarget{parent: parent, name: name, label: strings.TrimRight(root, "/")})
+	removal := &treeRemoval{Client: c, slots: semaphore.NewWeighted(removalConcurrency)}
+	err = removal.removeTree(ctx, removalTarget{parent: parent, name: name, label: strings.TrimRight(root, "/")})
+	if outage := removal.outage.Load(); outage != nil {
+		return *outage
+	}
+	return err
 }
 
 // removalTarget is an entry that RemoveAll removes. It is located by the inode of its
@@ -57,6 +70,11 @@ type removalTarget struct {
 	// The labels of the ancestors and of this entry form the path in an error.
 	label    string
 	ancestor *removalTarget
+}
+
+// getChild returns the entry name of t, which is the directory inode.
+func (t *removalTarget) getChild(inode uint64, name string) removalTarget {
+	return removalTarget{parent: inode, name: name, label: name, ancestor: t}
 }
 
 // newError returns nil if err is nil, or if the entry or its directory is gone.
@@ -72,49 +90,90 @@ func (t removalTarget) newError(err error) error {
 	return newPathError("remove", strings.Join(labels, "/"), err)
 }
 
-// removeTree continues after a refusal, as package os does, and returns the first error.
-func (c *Client) removeTree(ctx context.Context, target removalTarget) error {
-	if err := c.removeName(ctx, target.parent, target.name); !errors.Is(err, syscall.ENOTEMPTY) && !errors.Is(err, iofs.ErrPermission) {
-		return target.newError(err)
-	}
-	if err := c.removeEntries(ctx, target); err != nil {
-		return err
-	}
-	return target.newError(c.removeName(ctx, target.parent, target.name))
+// treeRemoval is one call of RemoveAll.
+type treeRemoval struct {
+	*Client
+	// slots bounds the goroutines. A task that gets none runs in the goroutine of its parent.
+	slots *semaphore.Weighted
+	// outage is the first EIO. It ends the removal, because each further call would wait for its timeout.
+	outage atomic.Pointer[error]
 }
 
-// removeEntries empties target, if it is still a directory. It stops at EIO, because each further call would wait for its timeout.
-func (c *Client) removeEntries(ctx context.Context, target removalTarget) (firstErr error) {
-	attributes, err := c.fileSystem.Lookup(ctx, c.credentials, target.parent, target.name)
+// removeTree continues after a refusal, as package os does, and returns the first error.
+func (r *treeRemoval) removeTree(ctx context.Context, target removalTarget) error {
+	if err := r.removeName(ctx, target.parent, target.name); !errors.Is(err, syscall.ENOTEMPTY) && !errors.Is(err, iofs.ErrPermission) {
+		return target.newError(err)
+	}
+	if err := r.removeEntries(ctx, target); err != nil {
+		return err
+	}
+	return target.newError(r.removeName(ctx, target.parent, target.name))
+}
+
+// removeEntries empties target, if it is still a directory.
+func (r *treeRemoval) removeEntries(ctx context.Context, target removalTarget) error {
+	attributes, err := r.fileSystem.Lookup(ctx, r.credentials, target.parent, target.name)
 	if err != nil || !attributes.IsDirectory() {
 		return target.newError(err)
 	}
-	directory, err := c.fileSystem.OpenDirectory(ctx, c.credentials, attributes.Inode)
+	directory, err := r.fileSystem.OpenDirectory(ctx, r.credentials, attributes.Inode)
 	if err != nil {
 		return target.newError(err)
 	}
 	defer directory.Close()
+	var removals errgroup.Group
 	for position := (listing{directory: directory}); ; {
-		entries, err := position.readEntries(ctx, removalConcurrency)
+		entries, err := position.readEntries(ctx, removalBatchLength)
+		if outage := r.outage.Load(); outage != nil {
+			err = *outage
+		}
 		if err != nil || len(entries) == 0 {
-			return cmp.Or(target.newError(err), firstErr)
+			return cmp.Or(removals.Wait(), target.newError(err))
 		}
-		var removals errgroup.Group
+		var fileNames []string
 		for _, entry := range entries {
-			child := removalTarget{parent: attributes.Inode, name: entry.Name, label: entry.Name, ancestor: &target}
 			if entry.Type != syscall.S_IFDIR {
-				removals.Go(func() error { return c.removeTree(ctx, child) })
-			} else if !errors.Is(err, syscall.EIO) {
-				err = c.removeTree(ctx, child)
-				firstErr = cmp.Or(firstErr, err)
+				fileNames = append(fileNames, entry.Name)
+				continue
 			}
+			r.startTask(&removals, func() error { return r.removeTree(ctx, target.getChild(attributes.Inode, entry.Name)) })
 		}
-		fileErr := removals.Wait()
-		firstErr = cmp.Or(firstErr, fileErr)
-		for _, batchErr := range []error{err, fileErr} {
-			if errors.Is(batchErr, syscall.EIO) {
-				return batchErr
-			}
+		r.startTask(&removals, func() error { return r.removeFiles(ctx, &target, attributes.Inode, fileNames) })
+	}
+}
+
+// removeFiles removes names from directory, whose inode is parent. After a refusal of the batch, it removes them singly.
+func (r *treeRemoval) removeFiles(ctx context.Context, directory *removalTarget, parent uint64, names []string) (firstErr error) {
+	if err := r.fileSystem.UnlinkNames(ctx, r.credentials, parent, names); err == nil || fs.GetErrno(err) == syscall.EIO {
+		return directory.newError(err)
+	}
+	for _, name := range names {
+		err := r.removeTree(ctx, directory.getChild(parent, name))
+		if errors.Is(err, syscall.EIO) {
+			return err
 		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+func (r *treeRemoval) startTask(group *errgroup.Group, task func() error) {
+	runTask := func() error {
+		if outage := r.outage.Load(); outage != nil {
+			return *outage
+		}
+		err := task()
+		if errors.Is(err, syscall.EIO) {
+			r.outage.CompareAndSwap(nil, &err)
+		}
+		return err
+	}
+	if r.slots.TryAcquire(1) {
+		group.Go(func() error {
+			defer r.slots.Release(1)
+			return runTask()
+		})
+	} else if err := runTask(); err != nil {
+		group.Go(func() error { return err })
 	}
 }

@@ -21,26 +21,34 @@ import (
 
 type copyOptions struct {
 	connection connectionOptions
+	tree       treeCopyOptions
 	isQuiet    bool
 }
+
+func (o copyOptions) showsProgress() bool { return !o.isQuiet && term.IsTerminal(int(os.Stderr.Fd())) }
 
 func newCopyCommand() *cobra.Command {
 	var options copyOptions
 	command := &cobra.Command{
 		Use:   "cp SOURCE DESTINATION",
-		Short: "Copy a file into or out of the cluster, without a mount",
+		Short: "Copy a file or a tree into or out of the cluster, without a mount",
 		Long: `Copy one file. nereid:/PATH names a file in the cluster, and anything else a
 local file. If DESTINATION is a directory, the copy gets the name of SOURCE.
 
 The destination appears atomically, with the permissions of the source less the
-umask. A source in the cluster is read from one snapshot.`,
-		Example: "  nereid cp sample.bam nereid:/results/\n  nereid cp nereid:/results/sample.bam copy.bam",
+umask. A source in the cluster is read from one snapshot.
+
+With -r, DESTINATION becomes a copy of the tree SOURCE, whether it exists or not.
+If it ends in a slash, the copy is made inside it. A repeated copy resumes.`,
+		Example: "  nereid cp sample.bam nereid:/results/\n  nereid cp nereid:/results/sample.bam copy.bam\n  nereid cp -r /nfs/projects nereid:/projects",
 		Args:    cobra.ExactArgs(2),
+		PreRunE: func(command *cobra.Command, _ []string) error { return options.tree.parseFlags(command.Flags()) },
 		RunE: bindRun(func(ctx context.Context, arguments []string) error {
 			return runCopy(ctx, options, arguments[0], arguments[1])
 		}),
 	}
-	command.Flags().BoolVarP(&options.isQuiet, "quiet", "q", false, "show no progress bar, even on a terminal")
+	command.Flags().BoolVarP(&options.isQuiet, "quiet", "q", false, "show no progress bar, even on a terminal, and no summary")
+	options.tree.addFlags(command.Flags())
 	options.connection.addFlags(command.Flags())
 	return command
 }
@@ -51,7 +59,17 @@ type location struct {
 	isCluster bool
 }
 
+func (l location) String() string {
+	if l.isCluster {
+		return clusterPrefix + l.path
+	}
+	return l.path
+}
+
 func parseLocation(argument string) (location, error) {
+	if argument == "" {
+		return location{}, errors.New("a path is empty")
+	}
 	if !strings.HasPrefix(argument, clusterPrefix) {
 		return location{path: argument}, nil
 	}
@@ -74,6 +92,9 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 	}
 	if !source.isCluster && !destination.isCluster {
 		return fmt.Errorf("%q and %q are both local: write a cluster path as %s/PATH", source.path, destination.path, clusterPrefix)
+	}
+	if options.tree.isRecursive {
+		return runTreeCopy(ctx, options, source, destination)
 	}
 	if source.isCluster {
 		// See runWrite for why a copy from a local source catches no signal.
@@ -101,7 +122,7 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 		return err
 	}
 	if info.IsDir() {
-		return fmt.Errorf("%s is a directory, and only files can be copied", sourceArgument)
+		return fmt.Errorf("%s is a directory, which needs -r", sourceArgument)
 	}
 	output, err := destination.createFile(ctx, cluster, info.Name(), applyUmask(info.Mode().Perm()))
 	if err != nil {
@@ -110,7 +131,7 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 	defer output.Abort()
 
 	var writer io.Writer = output
-	if !options.isQuiet && term.IsTerminal(int(os.Stderr.Fd())) {
+	if options.showsProgress() {
 		bar := newProgressBar(info)
 		defer func() { _ = bar.Exit() }()
 		writer = io.MultiWriter(output, progressWriter{bar})

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/nereidfs/nereid/client"
 	"github.com/nereidfs/nereid/internal/base/config"
 	"github.com/nereidfs/nereid/internal/cluster/connection"
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
 // limitDuration applies the value of a --timeout flag, in which 0 means no limit.
@@ -71,6 +73,17 @@ func (o *connectionOptions) connectClient(ctx context.Context) (*client.Client, 
 		return nil, err
 	}
 	return client.Connect(ctx, clientConfig)
+}
+
+// openSession is connectClient for a command that needs package fs. The credentials are those of the process.
+func (o *connectionOptions) openSession(ctx context.Context) (*connection.Connection, fs.Credentials, error) {
+	clientConfig, configErr := o.loadConfig()
+	credentials, err := fs.GetProcessCredentials()
+	if err := errors.Join(configErr, err); err != nil {
+		return nil, credentials, err
+	}
+	session, err := connection.Open(ctx, clientConfig, connection.Options{})
+	return session, credentials, err
 }
 
 func printJSON(value any) error {

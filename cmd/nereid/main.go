@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newInfoCommand(),
 		newFsckCommand(),
 		newCopyCommand(),
+		newRemoveCommand(),
 		newWriteCommand(),
 		newWaitCommand(),
 		newBenchCommand(),

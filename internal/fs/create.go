@@ -40,14 +40,21 @@ func (f *FileSystem) MakeNode(ctx context.Context, credentials Credentials, pare
 		template.mode |= syscall.S_IFREG
 	case syscall.S_IFREG, syscall.S_IFIFO, syscall.S_IFSOCK:
 	case syscall.S_IFCHR, syscall.S_IFBLK:
-		if !credentials.isCapable(unix.CAP_MKNOD, CapabilityScope{}) {
-			return nil, fmt.Errorf("user %d may not create a device: %w", credentials.UserID, syscall.EPERM)
+		if err := credentials.checkDeviceCreation(); err != nil {
+			return nil, err
 		}
 		template.device = device
 	default:
 		return nil, fmt.Errorf("mode %#o is not that of a file, FIFO, socket or device: %w", mode, syscall.EINVAL)
 	}
 	return f.makeInode(ctx, credentials, parent, name, template)
+}
+
+func (c Credentials) checkDeviceCreation() error {
+	if !c.isCapable(unix.CAP_MKNOD, CapabilityScope{}) {
+		return fmt.Errorf("user %d may not create a device: %w", c.UserID, syscall.EPERM)
+	}
+	return nil
 }
 
 func (f *FileSystem) makeInode(ctx context.Context, credentials Credentials, parent uint64, name string, template accessRecord) (attributes *Attributes, err error) {

@@ -182,3 +182,12 @@ func buildOrphanRecord(inode uint64, retention time.Duration) *wire.Operation {
 	return kvclient.Update(inode, schema.OrphanKey(),
 		kvclient.SetField(schema.OrphanFieldIsPassed, 0), kvclient.SetField(schema.OrphanFieldRetentionSeconds, int64(retention/time.Second))).WithMark()
 }
+
+// ListInodes returns the inode of each of entries.
+func ListInodes(entries []Entry) []uint64 {
+	inodes := make([]uint64, len(entries))
+	for index, entry := range entries {
+		inodes[index] = entry.Inode
+	}
+	return inodes
+}

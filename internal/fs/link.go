@@ -101,14 +101,18 @@ func (f *FileSystem) removeEntry(ctx context.Context, credentials Credentials, p
 		if !entry.exists() {
 			return entry.newError(syscall.ENOENT)
 		}
-		if err := a.checkReplaceable(credentials, entry, expectsDirectory); err != nil {
-			return err
-		}
-		a.setEntry(entry, Entry{})
-		if err := a.dropLink(entry); err != nil {
+		if err := a.removeEntry(credentials, entry, expectsDirectory); err != nil {
 			return err
 		}
 		return a.checkNotMoved(expectedDirectory, entry)
 	})
 	return err
+}
+
+func (a *attempt) removeEntry(credentials Credentials, entry locatedEntry, expectsDirectory bool) error {
+	if err := a.checkReplaceable(credentials, entry, expectsDirectory); err != nil {
+		return err
+	}
+	a.setEntry(entry, Entry{})
+	return a.dropLink(entry)
 }

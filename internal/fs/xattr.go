@@ -43,6 +43,13 @@ func validateXattrName(name string) error {
 	return fmt.Errorf("namespace of attribute %q: %w", name, syscall.EOPNOTSUPP)
 }
 
+func validateXattrLength(length int) error {
+	if length > MaxXattrValueLength {
+		return fmt.Errorf("attribute value of %d bytes exceeds %d: %w", length, MaxXattrValueLength, syscall.E2BIG)
+	}
+	return nil
+}
+
 // checkXattrPermission applies the rules of xattr(7). mask is MayRead or MayWrite.
 func (c Credentials) checkXattrPermission(access accessRecord, name string, mask uint32) error {
 	var isAllowed bool
@@ -139,8 +146,8 @@ func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inod
 	if flags&^(unix.XATTR_CREATE|unix.XATTR_REPLACE) != 0 {
 		return fmt.Errorf("setxattr flags %#x are not supported: %w", flags, syscall.EINVAL)
 	}
-	if len(value) > MaxXattrValueLength {
-		return fmt.Errorf("attribute value of %d bytes exceeds %d: %w", len(value), MaxXattrValueLength, syscall.E2BIG)
+	if err := validateXattrLength(len(value)); err != nil {
+		return err
 	}
 	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, stored *wire.Value) error {
 		var countDelta int64

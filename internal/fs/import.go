@@ -1,0 +1,119 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// MaxImportedFileSize bounds a regular file in an Import. A longer write must be able to take the staged path when its range is busy.
+const MaxImportedFileSize = 32 << 10
+
+// Import describes a complete inode that is no directory.
+type Import struct {
+	// Attributes supplies the mode, the owner, the device, the size, and the access and modification times.
+	Attributes *Attributes
+	Target     string
+	Xattrs     map[string]string
+	// DataByOffset holds the disjoint intervals of a regular file that are no holes.
+	DataByOffset map[int64][]byte
+}
+
+// ImportEntry creates imported under name in one transaction, with the permission checks of the separate
+// calls. It replaces an entry that is no directory.
+func (f *FileSystem) ImportEntry(ctx context.Context, credentials Credentials, parent uint64, name string, imported Import) (attributes *Attributes, _ error) {
+	if err := imported.validate(credentials); err != nil {
+		return nil, err
+	}
+	err := f.allocator.createWithNewInode(ctx, parent, imported.Attributes.Mode, func(inode uint64) error {
+		var access accessRecord
+		outcome, err := f.runTransaction(ctx, parent, func(a *attempt) error {
+			entry, err := a.getEntry(credentials, parent, name)
+			if err != nil {
+				return err
+			}
+			if err := a.checkReplaceable(credentials, entry, false); err != nil {
+				return err
+			}
+			if access, err = a.addImportedInode(credentials, entry.directory, inode, imported); err != nil {
+				return err
+			}
+			a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
+			return a.dropLink(entry)
+		})
+		if err == nil {
+			attributes = makeNewAttributes(access, 1, outcome)
+			attributes.Size, attributes.AccessTime, attributes.ModifyTime = imported.Attributes.Size, imported.Attributes.AccessTime, imported.Attributes.ModifyTime
+		}
+		return err
+	})
+	return attributes, err
+}
+
+func (i Import) validate(credentials Credentials) error {
+	if modifyTime := i.Attributes.ModifyTime; !time.Unix(0, modifyTime.UnixNano()).Equal(modifyTime) {
+		return fmt.Errorf("modification time %v is outside the years 1678 to 2262: %w", modifyTime, syscall.ERANGE)
+	}
+	if len(i.Xattrs) > MaxXattrCount {
+		return fmt.Errorf("%d extended attributes exceed %d: %w", len(i.Xattrs), MaxXattrCount, syscall.E2BIG)
+	}
+	switch fileType := i.Attributes.Mode & syscall.S_IFMT; {
+	case fileType == syscall.S_IFLNK:
+		return validatePath(i.Target)
+	case fileType == syscall.S_IFDIR || i.Attributes.Size > MaxImportedFileSize:
+		return fmt.Errorf("cannot import mode %#o with %d bytes in one transaction: %w", i.Attributes.Mode, i.Attributes.Size, syscall.EINVAL)
+	case fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK:
+		return credentials.checkDeviceCreation()
+	default:
+		return nil
+	}
+}
+
+func (a *attempt) addImportedInode(credentials Credentials, directory accessRecord, inode uint64, imported Import) (accessRecord, error) {
+	source := imported.Attributes
+	template := accessRecord{inode: inode, mode: source.Mode&syscall.S_IFMT | 0o777, device: source.Device, target: imported.Target}
+	access, err := a.addInode(credentials, directory, template, 1)
+	if err != nil {
+		return access, err
+	}
+	for name, value := range imported.Xattrs {
+		if err := cmp.Or(validateXattrName(name), validateXattrLength(len(value)), credentials.checkXattrPermission(access, name, MayWrite)); err != nil {
+			return access, err
+		}
+		a.addMutations(kvclient.Put(inode, schema.XattrKey(name), &wire.Value{Data: []byte(value)}))
+	}
+	changes := AttributeChanges{UserID: &source.UserID, GroupID: &source.GroupID}
+	if !source.IsSymlink() {
+		changes.Mode = &source.Mode
+	}
+	if access, err = changes.applyOwner(credentials, access); err != nil {
+		return access, err
+	}
+	if access, err = changes.applyMode(credentials, access); err != nil {
+		return access, err
+	}
+	a.putAccess(access)
+	for offset, data := range imported.DataByOffset {
+		extent := &wire.Extent{Offset: offset, Length: int64(len(data)), Data: data}
+		a.addMutations(kvclient.WriteExtent(inode, schema.StatKey(), &wire.WriteExtent{Mode: wire.WriteExtent_AT_OFFSET, Extent: extent}))
+	}
+	fieldChanges := []*wire.FieldChange{kvclient.SetField(schema.StatFieldXattrCount, int64(len(imported.Xattrs)))}
+	if source.IsRegular() {
+		fieldChanges = append(fieldChanges, kvclient.SetField(wire.ExtentFieldLength, source.Size))
+	}
+	fieldChanges = appendTimeChange(fieldChanges, schema.StatFieldAccessTime, &source.AccessTime, false)
+	a.addMutations(buildStatUpdate(inode, appendTimeChange(fieldChanges, schema.StatFieldModifyTime, &source.ModifyTime, false)...))
+	return access, nil
+}
+
+// LinkReplacing is Link that takes name from an entry that is no directory.
+func (f *FileSystem) LinkReplacing(ctx context.Context, credentials Credentials, inode, parent uint64, name string) error {
+	_, err := f.linkInode(ctx, credentials, inode, parent, name, true)
+	return err
+}

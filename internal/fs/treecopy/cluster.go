@@ -1,0 +1,146 @@
+package treecopy
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// Cluster is the live filesystem as one caller sees it.
+type Cluster struct {
+	FileSystem  *fs.FileSystem
+	Credentials fs.Credentials
+}
+
+// OpenSource returns the location of path. It follows a symbolic link.
+func (c Cluster) OpenSource(ctx context.Context, path string) (Location, error) {
+	attributes, err := c.FileSystem.ResolvePath(ctx, c.Credentials, path, true)
+	if err != nil {
+		return Location{}, err
+	}
+	// The methods that take an entry need only its inode.
+	location := Location{parent: liveDirectory{Cluster: c}, resolved: &entry{Attributes: attributes}}
+	if attributes.IsDirectory() {
+		location.name = "."
+	}
+	return location, nil
+}
+
+// OpenDestination returns the location of path, which need not exist. It follows a symbolic link to a directory.
+func (c Cluster) OpenDestination(ctx context.Context, path string) (Location, error) {
+	attributes, err := c.FileSystem.ResolvePath(ctx, c.Credentials, path, true)
+	switch {
+	case err != nil && !errors.Is(err, syscall.ENOENT):
+		return Location{}, err
+	case err == nil && attributes.IsDirectory():
+		return Location{parent: liveDirectory{c, attributes.Inode}, name: "."}, nil
+	}
+	parent, name, err := c.FileSystem.ResolveParent(ctx, c.Credentials, path)
+	return Location{parent: liveDirectory{c, parent}, name: name}, err
+}
+
+// metadataReader is what fs.FileSystem and fs.Snapshot share.
+type metadataReader interface {
+	GetAttributes(ctx context.Context, inode uint64) (*fs.Attributes, error)
+	ListAttributes(ctx context.Context, inodes []uint64) ([]*fs.Attributes, error)
+	ReadSymlink(ctx context.Context, inode uint64) (string, error)
+	ListXattrs(ctx context.Context, credentials fs.Credentials, inode uint64) ([]string, error)
+	GetXattr(ctx context.Context, credentials fs.Credentials, inode uint64, name string) ([]byte, error)
+}
+
+// describeEntries omits the entries whose inodes no longer exist.
+func describeEntries(ctx context.Context, reader metadataReader, listed []fs.Entry) (map[string]*entry, error) {
+	attributes, err := reader.ListAttributes(ctx, fs.ListInodes(listed))
+	entries := make(map[string]*entry, len(attributes))
+	for index, element := range attributes {
+		if name := listed[index].Name; element != nil {
+			entries[name] = &entry{name: name, Attributes: element}
+		}
+	}
+	return entries, err
+}
+
+// clusterInode implements inode.
+type clusterInode struct {
+	reader      metadataReader
+	credentials fs.Credentials
+	number      uint64
+}
+
+func (i clusterInode) getAttributes(ctx context.Context) (*fs.Attributes, error) {
+	return i.reader.GetAttributes(ctx, i.number)
+}
+
+func (i clusterInode) readSymlink(ctx context.Context) (string, error) {
+	return i.reader.ReadSymlink(ctx, i.number)
+}
+
+func (i clusterInode) listXattrs(ctx context.Context) ([]string, error) {
+	return i.reader.ListXattrs(ctx, i.credentials, i.number)
+}
+
+func (i clusterInode) getXattr(ctx context.Context, name string) ([]byte, error) {
+	return i.reader.GetXattr(ctx, i.credentials, i.number, name)
+}
+
+func (clusterInode) close() {}
+
+// liveDirectory implements writableDirectory.
+type liveDirectory struct {
+	Cluster
+	number uint64
+}
+
+func (d liveDirectory) listEntries(ctx context.Context) (map[string]*entry, error) {
+	listing, err := d.FileSystem.OpenDirectory(ctx, d.Credentials, d.number)
+	if err != nil {
+		return nil, err
+	}
+	defer listing.Close()
+	for listed := []fs.Entry{}; ; {
+		page, err := listing.ReadEntries(ctx, int64(len(listed)))
+		if err != nil {
+			return nil, err
+		}
+		if listed = append(listed, page...); len(page) == 0 {
+			return describeEntries(ctx, d.FileSystem, listed[2:]) // The first two are "." and "..".
+		}
+	}
+}
+
+func (d liveDirectory) findEntry(ctx context.Context, name string) (*entry, error) {
+	attributes, err := d.FileSystem.Lookup(ctx, d.Credentials, d.number, name)
+	if err != nil {
+		return nil, err
+	}
+	return &entry{name: name, Attributes: attributes}, nil
+}
+
+func (d liveDirectory) openDirectory(_ context.Context, child *entry) (directory, error) {
+	return liveDirectory{d.Cluster, child.Inode}, d.Credentials.CheckAccess(fs.MayExecute, child.Attributes)
+}
+
+func (d liveDirectory) openInode(_ context.Context, child *entry) (inode, error) {
+	return d.newInode(child.Inode), nil
+}
+
+func (d liveDirectory) openFile(ctx context.Context, child *entry) (file, error) {
+	opened, _, err := d.FileSystem.OpenFile(ctx, d.Credentials, child.Inode, syscall.O_RDONLY)
+	return liveFile{opened}, err
+}
+
+func (liveDirectory) close() {}
+
+type liveFile struct{ *fs.File }
+
+func (f liveFile) SeekData(ctx context.Context, offset int64) (int64, error) {
+	return f.Seek(ctx, offset, unix.SEEK_DATA)
+}
+
+func (f liveFile) SeekHole(ctx context.Context, offset int64) (int64, error) {
+	return f.Seek(ctx, offset, unix.SEEK_HOLE)
+}

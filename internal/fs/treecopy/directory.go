@@ -1,0 +1,94 @@
+package treecopy
+
+import (
+	"context"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// entry is a name in a directory.
+type entry struct {
+	name string
+	*fs.Attributes
+	// filesystemID is st_dev of a local file, and otherwise 0.
+	filesystemID uint64
+}
+
+type fileID struct{ filesystemID, inode uint64 }
+
+func (e *entry) getFileID() fileID { return fileID{e.filesystemID, e.Inode} }
+
+// directory is an open directory. Its methods take its own entries, and follow no symbolic link.
+type directory interface {
+	listEntries(ctx context.Context) (map[string]*entry, error)
+	findEntry(ctx context.Context, name string) (*entry, error)
+	// openDirectory of a writableDirectory returns a writableDirectory.
+	openDirectory(ctx context.Context, child *entry) (directory, error)
+	openInode(ctx context.Context, child *entry) (inode, error)
+	openFile(ctx context.Context, child *entry) (file, error)
+	close()
+}
+
+type writableDirectory interface {
+	directory
+	// makeDirectory creates a directory with privateDirectoryMode.
+	makeDirectory(ctx context.Context, name string) error
+	// createEntry atomically creates or replaces an entry. It calls writeContent only for a regular file.
+	createEntry(ctx context.Context, name string, expected metadata, writeContent func(writeFunction) error) (*entry, error)
+	// createLink atomically makes name a link to original, which is at originalPath below the destination.
+	createLink(ctx context.Context, name string, original *entry, originalPath string) error
+	// removeTemporaryFiles removes those of entries that a killed copy of the same shard has left, unless the source has them too.
+	removeTemporaryFiles(entries, sourceEntries map[string]*entry) error
+	// syncFilesystem makes every earlier change durable.
+	syncFilesystem() error
+}
+
+// writeFunction does not retain data.
+type writeFunction func(data []byte, offset int64) error
+
+// inode reads the metadata of an entry of any type. That of a writableDirectory is a writableInode.
+type inode interface {
+	getAttributes(ctx context.Context) (*fs.Attributes, error)
+	readSymlink(ctx context.Context) (string, error)
+	listXattrs(ctx context.Context) ([]string, error)
+	getXattr(ctx context.Context, name string) ([]byte, error)
+	close()
+}
+
+type writableInode interface {
+	inode
+	// setAttributes takes both IDs, the mode or both times.
+	setAttributes(ctx context.Context, changes fs.AttributeChanges) error
+	setXattr(ctx context.Context, name, value string) error
+	removeXattr(ctx context.Context, name string) error
+}
+
+// file is a regular file that is open for reading. Its methods are those of fs.SnapshotReader.
+type file interface {
+	ReadAt(ctx context.Context, destination []byte, offset int64) (int, error)
+	SeekData(ctx context.Context, offset int64) (int64, error)
+	SeekHole(ctx context.Context, offset int64) (int64, error)
+	Close(ctx context.Context) error
+}
+
+// Location is the source or the destination of a copy. The caller must Close it.
+type Location struct {
+	// An existing directory is "." in itself.
+	parent directory
+	name   string
+	// resolved, if not nil, spares the lookup of name.
+	resolved *entry
+}
+
+// IsDirectory reports whether the location is an existing directory.
+func (l Location) IsDirectory() bool { return l.name == "." }
+
+// Close releases the location.
+func (l Location) Close() { l.parent.close() }
+
+func (l Location) findEntry(ctx context.Context) (*entry, error) {
+	if l.resolved != nil {
+		return l.resolved, nil
+	}
+	return l.parent.findEntry(ctx, l.name)
+}

@@ -1,0 +1,15 @@
+// Package treecopy copies a tree between a local filesystem, a cluster and its snapshots.
+//
+// The copier knows both sides only as open directories (directory.go), so no concurrent rename or
+// symbolic link can lead it out of a tree. local.go and cluster.go implement those.
+//
+// # Invariants
+//
+//  1. An entry that is no directory appears atomically, with its bytes and all of its metadata. One with the size and
+//     the modification time of its source is therefore complete, and a repeated copy skips it.
+//  2. A directory is private until its entries are complete, and then gets its metadata.
+//  3. All names of a file belong to one shard, which links them to one copy. Other files belong to the shard of their directory.
+//  4. Each shard creates every directory, and corrects its metadata after the shard's last change
+//     of it. The tree is therefore complete once all shards have succeeded, in any order.
+//  5. Whatever the destination does not keep is a failure of that path. The copy continues with the other paths.
+package treecopy

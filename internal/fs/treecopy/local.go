@@ -1,0 +1,156 @@
+package treecopy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// OpenLocal returns the location of path, which need not exist. It follows a symbolic link. shardIndex is that of Options.
+func OpenLocal(path string, shardIndex int) (Location, error) {
+	if resolvedPath, err := filepath.EvalSymlinks(path); err == nil {
+		path = resolvedPath
+	} else if _, entryErr := os.Lstat(path); !errors.Is(entryErr, unix.ENOENT) {
+		return Location{}, err
+	}
+	parentPath, name := filepath.Split(strings.TrimRight(path, "/"))
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		parentPath, name = path, "."
+	}
+	parent, err := openDescriptor(cmp.Or(parentPath, "."), unix.O_DIRECTORY)
+	if err != nil {
+		return Location{}, fmt.Errorf("open directory %q: %w", parentPath, err)
+	}
+	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1)}
+	return Location{parent: localDirectory{parent, tree}, name: name}, nil
+}
+
+// descriptor has O_PATH. Calls reach its inode through /proc, whatever has happened to its name.
+type descriptor int
+
+func openDescriptor(path string, flags int) (descriptor, error) {
+	number, err := unix.Open(path, flags|unix.O_PATH|unix.O_CLOEXEC, 0)
+	return descriptor(number), err
+}
+
+// openExpected fails unless path is still the inode of expected.
+func openExpected(path string, expected *entry) (descriptor, error) {
+	opened, err := openDescriptor(path, unix.O_NOFOLLOW)
+	if err != nil {
+		return opened, err
+	}
+	actual, err := opened.findEntry(context.Background(), "")
+	if err == nil && (actual.getFileID() != expected.getFileID() || actual.Mode&unix.S_IFMT != expected.Mode&unix.S_IFMT) {
+		err = errSourceChanged
+	}
+	if err != nil {
+		opened.close()
+	}
+	return opened, err
+}
+
+func (d descriptor) getPath() string                 { return "/proc/self/fd/" + strconv.Itoa(int(d)) }
+func (d descriptor) getChildPath(name string) string { return d.getPath() + "/" + name }
+func (d descriptor) close()                          { _ = unix.Close(int(d)) }
+
+// reopenFile returns a file that is open for reading. Its errors have name.
+func (d descriptor) reopenFile(name string) (*os.File, error) {
+	number, err := unix.Open(d.getPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return os.NewFile(uintptr(number), name), os.NewSyscallError("open", err)
+}
+
+// findEntry describes d itself if name is empty.
+func (d descriptor) findEntry(_ context.Context, name string) (*entry, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(int(d), name, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
+		return nil, &os.PathError{Op: "stat", Path: name, Err: err}
+	}
+	decodeTime := func(value unix.StatxTimestamp) time.Time { return time.Unix(value.Sec, int64(value.Nsec)) }
+	found := &entry{name: name, filesystemID: unix.Mkdev(status.Dev_major, status.Dev_minor), Attributes: &fs.Attributes{
+		Inode: status.Ino, Mode: uint32(status.Mode), UserID: status.Uid, GroupID: status.Gid, LinkCount: status.Nlink, Size: int64(status.Size),
+		Device:     uint32(unix.Mkdev(status.Rdev_major, status.Rdev_minor)),
+		AccessTime: decodeTime(status.Atime), ModifyTime: decodeTime(status.Mtime), ChangeTime: decodeTime(status.Ctime),
+	}}
+	if status.Mask&unix.STATX_BTIME != 0 {
+		found.BirthTime = decodeTime(status.Btime)
+	}
+	return found, nil
+}
+
+// localTree is what the directories below one Location share.
+type localTree struct{ rootPath, temporaryPrefix string }
+
+// localDirectory implements writableDirectory.
+type localDirectory struct {
+	descriptor
+	*localTree
+}
+
+func (d localDirectory) listEntries(ctx context.Context) (map[string]*entry, error) {
+	listing, err := d.reopenFile(".")
+	if err != nil {
+		return nil, err
+	}
+	defer listing.Close()
+	names, err := listing.Readdirnames(0)
+	entries := make(map[string]*entry, len(names))
+	for _, name := range names {
+		if found, err := d.findEntry(ctx, name); err == nil {
+			entries[name] = found
+		} else if !errors.Is(err, unix.ENOENT) {
+			return nil, err
+		}
+	}
+	return entries, err
+}
+
+func (d localDirectory) openDirectory(_ context.Context, child *entry) (directory, error) {
+	opened, err := openExpected(d.getChildPath(child.name), child)
+	return localDirectory{opened, d.localTree}, err
+}
+
+func (d localDirectory) openInode(_ context.Context, child *entry) (inode, error) {
+	opened, err := openExpected(d.getChildPath(child.name), child)
+	return localInode{opened}, err
+}
+
+func (d localDirectory) openFile(_ context.Context, child *entry) (file, error) {
+	opened, err := openExpected(d.getChildPath(child.name), child)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.close()
+	reopened, err := opened.reopenFile(child.name)
+	return localFile{reopened}, err
+}
+
+type localFile struct{ file *os.File }
+
+func (f localFile) ReadAt(_ context.Context, destination []byte, offset int64) (int, error) {
+	length, err := f.file.ReadAt(destination, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return length, err
+}
+
+func (f localFile) SeekData(_ context.Context, offset int64) (int64, error) {
+	return f.file.Seek(offset, unix.SEEK_DATA)
+}
+
+func (f localFile) SeekHole(_ context.Context, offset int64) (int64, error) {
+	return f.file.Seek(offset, unix.SEEK_HOLE)
+}
+
+func (f localFile) Close(context.Context) error { return f.file.Close() }
