@@ -27,6 +27,10 @@ type extensionState struct {
 	// extension is for the next request. It is at most the other two, so no registration in progress stores less.
 	// Subscription.expiry depends on no longer one, because a leader deletes the key at the end of its own last grant.
 	extension time.Duration
+	// These are the same for the expiry margin. The leader adds the margin to a grant too, but Subscription.expiry omits it.
+	desiredMargin, storedMargin, margin time.Duration
+	// sentMargin is the part of the last request's ExtensionNanoseconds that is a margin.
+	sentMargin time.Duration
 	// One of these counts the latest series of renewals, and the other is 0.
 	slowRenewalCount, fastRenewalCount int
 }
@@ -49,6 +53,29 @@ func (e *extensionState) observeRenewal(duration time.Duration, isExtended bool)
 	return isExtended
 }
 
-func (e *extensionState) observeRegistration(extension time.Duration) {
+func (e *extensionState) observeRegistration(extension, margin time.Duration) {
 	e.storedExtension, e.extension = extension, min(extension, e.desiredExtension)
+	e.storedMargin, e.margin = margin, min(margin, e.desiredMargin)
+}
+
+// needsRegistration reports whether the requests cannot have the desired durations yet, or the key has longer ones.
+func (e *extensionState) needsRegistration() bool {
+	return e.desiredExtension != e.storedExtension || e.desiredMargin != e.storedMargin || e.desiredMargin != e.margin
+}
+
+// addMargin returns what the leader adds to a grant for extension and margin.
+func addMargin(extension, margin time.Duration) time.Duration {
+	return min(extension+margin, wire.MaxSubscriptionExtension)
+}
+
+// RequestExpiryMargin asks that writers wait for margin longer after the call of Subscriber.Expire, up to
+// wire.MaxSubscriptionExtension. They also do if this client is dead. A change takes effect after a commit and a renewal.
+func (s *Subscription) RequestExpiryMargin(margin time.Duration) {
+	margin = min(margin, wire.MaxSubscriptionExtension)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if margin > s.desiredMargin {
+		s.scheduleRenewal(0)
+	}
+	s.desiredMargin, s.margin = margin, min(s.margin, margin)
 }

@@ -136,8 +136,9 @@ func (s *Subscription) buildRequest() *wire.Subscribe {
 		IsGrowthOnly:          !s.needsEveryChange,
 		RegistrationKey:       s.findRegistrationKey(),
 	}
-	if request.RegistrationKey != nil {
-		request.ExtensionNanoseconds = int64(s.extension)
+	if s.sentMargin = 0; request.RegistrationKey != nil {
+		total := addMargin(s.extension, s.margin)
+		request.ExtensionNanoseconds, s.sentMargin = int64(total), total-s.extension
 	}
 	s.mayBeGrowthOnly = s.mayBeGrowthOnly || request.IsGrowthOnly
 	return request
@@ -150,11 +151,16 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 		return
 	}
 	isGranted := result.LeaseNanoseconds > 0
-	// The shortest extension exceeds every unregistered grant.
-	isExtended := request.ExtensionNanoseconds > 0 && result.LeaseNanoseconds > request.ExtensionNanoseconds
+	// The grace period exceeds every unregistered grant.
+	isRegisteredGrant := result.LeaseNanoseconds >= int64(wire.SubscriptionGracePeriod)+request.ExtensionNanoseconds
+	if isRegisteredGrant {
+		result.LeaseNanoseconds -= int64(s.sentMargin)
+	}
+	extensionNanoseconds := request.ExtensionNanoseconds - int64(s.sentMargin)
+	isExtended := isRegisteredGrant && extensionNanoseconds > 0
 	endsExtension := s.observeRenewal(attemptDuration, isExtended)
 	if endsExtension {
-		result.LeaseNanoseconds -= request.ExtensionNanoseconds
+		result.LeaseNanoseconds -= extensionNanoseconds
 	}
 	if isGranted {
 		expiry := getExpiry(result, sendTime)
@@ -175,7 +181,7 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 		s.subscriber.ForgetRegistration()
 	}
 	needsKey := !s.isRegistered() && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay)
-	if !s.isRegistering && (needsKey || s.desiredExtension != s.storedExtension) {
+	if !s.isRegistering && (needsKey || s.needsRegistration()) {
 		s.isRegistering = true
 		s.client.startBackground(s.registerAndRenew)
 	}
@@ -211,14 +217,14 @@ func (s *Subscription) register(ctx context.Context) error {
 	}
 	defer s.registrationSlot.Release(1)
 	s.mutex.Lock()
-	extension := s.desiredExtension
+	extension, margin := s.desiredExtension, s.desiredMargin
 	s.mutex.Unlock()
-	if err := s.subscriber.Register(ctx, s.client.senderID, extension); err != nil {
+	if err := s.subscriber.Register(ctx, s.client.senderID, addMargin(extension, margin)); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.observeRegistration(extension)
+	s.observeRegistration(extension, margin)
 	return nil
 }
 
