@@ -8,11 +8,13 @@
 // # Invariants
 //
 //  1. No cached page is older than a change that has returned. A change updates the pages whose
-//     bytes differ (update.go). Before the writers stop waiting, all pages are dropped (expiry.go).
+//     bytes differ (update.go). Before the writers stop waiting, all pages are dropped (expiry.go),
+//     and they wait longer if that takes long (droptime.go).
 //  2. A writeback commits exactly the bytes that programs have stored: those that differ from the
 //     mount's copy of their page, and lie within the file (pagecopy.go, writeback.go).
 //  3. A page that can be dirty is updated in place, because a direct read may have pinned it as its
-//     buffer. Only an expiry, a truncation of the page or the limit on copies drops it.
+//     buffer. Only an expiry, a truncation of the page or a failed commit drops it. At the limit on
+//     copies, those move to a local file instead (budget.go, spill.go).
 //  4. The size of the mapping inode is a multiple of the page length, so the kernel zeroes nothing,
 //     and it covers the file. A page read beyond the file fails, which gives SIGBUS (size.go).
 //  5. A call on the main inode sees the earlier stores. Its handler calls Server.FlushStores before it
@@ -30,6 +32,6 @@
 //  5. An update waits for page reads, commits and writebacks. It never needs the inode lock.
 //  6. msync holds the inode lock, and waits for the updates of other mounts. A flush waits for that lock.
 //
-// Lock order: mappedFile.updateSlot, sizeMutex or commitLock, Server.mutex, mappedFile.mutex.
+// Lock order: mappedFile.updateSlot, sizeMutex, commitLock or copyBudget.spillMutex, Server.mutex, mappedFile.mutex.
 // See journal/design/mapping-inode.md.
 package mapping

@@ -1,12 +1,10 @@
 package mapping
 
-// The writers stop waiting about 0.1 s after a subscription has expired, which is too short to drop thousands of dirty
-// pages. So the writeback starts at the first missed renewal, and the expiry starts early by the time that it will need.
+// A cut-off mount must drop its pages before the writers stop waiting. The writeback starts at the first missed renewal,
+// a file without stores expires early, and the writers wait for the rest of the drop (droptime.go).
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,10 +23,6 @@ const (
 	// A file is dropped by up to maxDropThreadCount threads, in multiples of dropSpanLength.
 	maxDropThreadCount = 16
 	dropSpanLength     = 16 << 20
-	// These are about four times what a drop takes on an idle machine.
-	fileDropDuration  = 2 * time.Millisecond
-	blockDropDuration = 30 * time.Microsecond
-	copyDropDuration  = 4 * time.Microsecond
 )
 
 // expiryState is the part of mappedFile that describes the expiries.
@@ -41,6 +35,10 @@ type expiryState struct {
 	grantEnd, grantTime clock.Instant
 	// These report what watchFiles has started since grantTime.
 	hasFlushedEarly, hasExpiredEarly bool
+	// expiryMargin is the last one that was requested.
+	expiryMargin time.Duration
+	// mappingLengths has the result of caller.MeasureMappings.
+	mappingLengths []int64
 }
 
 // Expire implements fs.Cache. Afterwards each fault sends a request, also beyond the known end of the file.
@@ -62,7 +60,7 @@ func (f *mappedFile) Expire() {
 	defer holdCount(&f.runningExpiryCount)()
 	f.coverSize(unboundedSize)
 	sequence := f.dropAllPages()
-	f.server.startStep(func(ctx context.Context) { f.discardCopies(ctx, sequence) })
+	f.server.startStep(func(ctx context.Context) { f.discardCopies(ctx, sequence, selectEveryBlock) })
 }
 
 // dropAllPages does not wait for the cluster. It returns the argument for discardCopies.
@@ -99,41 +97,37 @@ func holdCount(counter *atomic.Int32) (release func()) {
 	return func() { counter.Add(-1) }
 }
 
-// discardCopies follows dropAllPages. A kernel that writes back from temporary pages drops a page before its writeback has arrived.
-func (f *mappedFile) discardCopies(ctx context.Context, sequence uint64) {
-	if f.flushWithoutCaller(ctx) == nil {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.server.budget.pageCount.Add(-int64(f.pages.discardCopies(sequence)))
-	}
-}
-
-// watchFiles prepares the expiries of the open files that have pages, and settles their updates.
+// watchFiles prepares the expiries of the open files that have pages, settles their updates, and bounds their copies.
 func (s *Server) watchFiles(ctx context.Context) {
 	for clock.Sleep(ctx, watchInterval) {
-		dropDurations := map[*mappedFile]time.Duration{}
+		all, writable, late := dropDurations{}, dropDurations{}, dropDurations{}
 		for _, file := range s.listWatchedFiles() {
 			file.settleUpdates()
-			if duration, isLate := file.watchRenewal(); isLate {
-				dropDurations[file] = duration
+			duration, isWritable := file.estimateDrop()
+			if all[file] = duration; isWritable {
+				writable[file] = duration
+			}
+			if file.watchRenewal() {
+				late[file] = duration
 			}
 		}
-		lateFiles := slices.SortedFunc(maps.Keys(dropDurations), func(a, b *mappedFile) int { return cmp.Compare(dropDurations[a], dropDurations[b]) })
-		// The drops share the processors, so a longer one delays a shorter one by at most the duration of that.
-		var shorterDuration time.Duration
-		for index, file := range lateFiles {
-			file.expireEarly(shorterDuration + time.Duration(len(lateFiles)-index)*dropDurations[file])
-			shorterDuration += dropDurations[file]
+		writable = writable.addContention()
+		for file, duration := range all.addContention() {
+			file.requestExpiryMargin(duration, writable[file])
 		}
+		for file, duration := range late.addContention() {
+			file.expireEarly(duration)
+		}
+		s.enforceCopyBudget()
 	}
 }
 
-// watchRenewal reports whether the subscription has missed a renewal, and then how long the drop of the pages may take.
-func (f *mappedFile) watchRenewal() (dropDuration time.Duration, isLate bool) {
+// watchRenewal reports whether the subscription has missed a renewal, and then starts the writeback.
+func (f *mappedFile) watchRenewal() (isLate bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.set == nil {
-		return 0, false
+		return false
 	}
 	now := clock.Now()
 	if grantEnd := f.set.GetExpiry(); grantEnd != f.grantEnd {
@@ -141,13 +135,13 @@ func (f *mappedFile) watchRenewal() (dropDuration time.Duration, isLate bool) {
 	}
 	// A short grant is renewed at its half.
 	if now.Sub(f.grantTime) < min(missedRenewalDelay, f.grantEnd.Sub(f.grantTime)*2/3) {
-		return 0, false
+		return false
 	}
 	if !f.hasFlushedEarly {
 		f.hasFlushedEarly = true
 		f.startFlush()
 	}
-	return fileDropDuration + time.Duration(len(f.pages.fingerprints))*blockDropDuration + time.Duration(len(f.pages.copies))*copyDropDuration, true
+	return true
 }
 
 // expireEarly starts the expiry if the subscription ends within dropDuration. That happens in ordinary failovers,
@@ -157,7 +151,7 @@ func (f *mappedFile) expireEarly(dropDuration time.Duration) {
 	defer f.mutex.Unlock()
 	switch remaining := f.grantEnd.Sub(clock.Now()); {
 	case f.hasExpiredEarly || remaining <= 0 || remaining >= dropDuration:
-	case !f.needsCopies && !f.mayHaveStores.Load():
+	case !f.isWritableLocked():
 		f.hasExpiredEarly = f.server.tasks.StartTask(f.Expire)
 	default:
 		f.hasExpiredEarly = f.server.startStep(func(ctx context.Context) {

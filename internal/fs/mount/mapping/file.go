@@ -114,9 +114,14 @@ func (f *mappedFile) retain(source *fs.File) (isRetained bool, err error) {
 		}
 		f.content = source.ReopenForPages()
 	}
+	f.server.mutex.Lock()
+	defer f.server.mutex.Unlock()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.referenceCount++
+	// The pages of an earlier open can be mapped without a request.
+	if f.referenceCount++; f.hasPages {
+		f.server.watchedFiles[f] = struct{}{}
+	}
 	return true, nil
 }
 
@@ -146,7 +151,7 @@ func (f *mappedFile) removeReference() (content *fs.File) {
 	f.referenceCount--
 	isLast := f.referenceCount == 0
 	if isLast {
-		s.budget.pageCount.Add(-int64(f.pages.discardCopies(f.pages.sequence)))
+		f.discardCopiesLocked(f.pages.sequence, selectEveryBlock)
 		f.needsCopies, f.isSharedMemory, f.hasUncopiedPages = false, false, f.hasPages
 		if f.mayHaveStores.Swap(false) {
 			s.writableFileCount.Add(-1)

@@ -18,6 +18,7 @@ type pageUpdate struct {
 // updateInPlace stores the changed bytes of interval in the kernel's pages, whose other bytes keep their stores.
 // It uses notifications, because a write to the mapping inode would need the lock that msync holds.
 func (f *mappedFile) updateInPlace(ctx context.Context, interval pagereads.Interval) error {
+	_ = f.server.spillCopies() // Only a page read can be refused.
 	updates, err := f.updateCopies(ctx, interval)
 	defer f.beginBlockingStep()()
 	for _, update := range updates {
@@ -69,7 +70,11 @@ func (f *mappedFile) updateCopies(ctx context.Context, interval pagereads.Interv
 		return nil, errOutdatedSnapshot // A truncation has removed a page, which the next attempt drops.
 	}
 	for offset, content := range splitPages(data[:length], interval.Offset) {
-		page := f.pages.copies[offset]
+		page, err := f.loadCopyLocked(offset)
+		if err != nil {
+			f.recordFailureLocked(err)
+			return updates, err // The next attempt drops the page.
+		}
 		if page == nil || page.supplySequence > sequence {
 			continue
 		}

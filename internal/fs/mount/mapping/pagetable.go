@@ -27,6 +27,8 @@ type pageTable struct {
 	fingerprints map[int64]*[blockPageCount]uint64
 	// copies holds the pages that may become dirty, by offset. updatedCopies holds those with pageCopy.isUpdated.
 	copies, updatedCopies map[int64]*pageCopy
+	// spilledBlocks holds the other copies, by the offset of their block. It is nil exactly if copies is.
+	spilledBlocks map[int64]*spilledBlock
 	// sequence counts the supplies and updates.
 	sequence uint64
 }
@@ -86,7 +88,10 @@ func (t *pageTable) copyPage(offset int64, content []byte) {
 	page := t.copies[offset]
 	if page == nil {
 		if t.copies == nil {
-			t.copies, t.updatedCopies = map[int64]*pageCopy{}, map[int64]*pageCopy{}
+			t.copies, t.updatedCopies, t.spilledBlocks = map[int64]*pageCopy{}, map[int64]*pageCopy{}, map[int64]*spilledBlock{}
+		}
+		if block, index := t.findSpilledCopy(offset); block != nil {
+			block.supplySequences[index] = 0
 		}
 		page = &pageCopy{data: make([]byte, pageLength)}
 		t.copies[offset] = page
@@ -123,13 +128,81 @@ func (t *pageTable) settleUpdates(sequence uint64) {
 	}
 }
 
-// discardCopies removes the copies of the pages that were supplied until sequence, and returns their number.
-func (t *pageTable) discardCopies(sequence uint64) int {
-	formerCount := len(t.copies)
-	isDiscarded := func(_ int64, page *pageCopy) bool { return page.supplySequence <= sequence }
-	maps.DeleteFunc(t.updatedCopies, isDiscarded)
-	if maps.DeleteFunc(t.copies, isDiscarded); len(t.copies) == 0 {
-		t.copies, t.updatedCopies = nil, nil
+// findSpilledCopy returns the block and the index of the page at offset, or nil unless its copy is spilled.
+func (t *pageTable) findSpilledCopy(offset int64) (block *spilledBlock, index int64) {
+	block, index = t.spilledBlocks[offset-offset%blockLength], offset%blockLength/pageLength
+	if block == nil || block.supplySequences[index] == 0 {
+		return nil, 0
 	}
-	return formerCount - len(t.copies)
+	return block, index
+}
+
+func (t *pageTable) hasCopy(offset int64) bool {
+	block, _ := t.findSpilledCopy(offset)
+	return block != nil || t.copies[offset] != nil
+}
+
+// truncateCopy records that the page at offset is beyond the end of the file.
+func (t *pageTable) truncateCopy(offset int64) {
+	if block, index := t.findSpilledCopy(offset); block != nil {
+		block.lengths[index] = 0
+	} else if page := t.copies[offset]; page != nil {
+		page.length = 0
+	}
+}
+
+// findSettledBlock returns the offset of a random block that has a settled copy in memory.
+func (t *pageTable) findSettledBlock() (blockOffset int64, isFound bool) {
+	for offset, page := range t.copies {
+		if page.isSettled() {
+			return offset - offset%blockLength, true
+		}
+	}
+	return 0, false
+}
+
+// collectCopiedBlocks returns the set of the offsets of the blocks that have a copy or a slot.
+func (t *pageTable) collectCopiedBlocks() map[int64]bool {
+	offsets := map[int64]bool{}
+	for offset := range t.copies {
+		offsets[offset-offset%blockLength] = true
+	}
+	for offset := range t.spilledBlocks {
+		offsets[offset] = true
+	}
+	return offsets
+}
+
+// blockFilter selects blocks by their offset.
+type blockFilter func(blockOffset int64) bool
+
+func selectEveryBlock(int64) bool { return true }
+
+// discardCopies removes the copies of the selected pages that were supplied until sequence.
+// It returns the number of those that were in memory, and the slots of the spill file that have become free.
+func (t *pageTable) discardCopies(sequence uint64, isSelected blockFilter) (copyCount int, slotOffsets []int64) {
+	formerCount := len(t.copies)
+	isDiscarded := func(offset int64, page *pageCopy) bool {
+		return page.supplySequence <= sequence && isSelected(offset-offset%blockLength)
+	}
+	maps.DeleteFunc(t.updatedCopies, isDiscarded)
+	maps.DeleteFunc(t.copies, isDiscarded)
+	for offset, block := range t.spilledBlocks {
+		if !isSelected(offset) {
+			continue
+		}
+		for index, supplySequence := range block.supplySequences {
+			if supplySequence <= sequence {
+				block.supplySequences[index] = 0
+			}
+		}
+		if slices.Max(block.supplySequences[:]) == 0 {
+			slotOffsets = append(slotOffsets, block.slotOffset)
+			delete(t.spilledBlocks, offset)
+		}
+	}
+	if len(t.copies) == 0 && len(t.spilledBlocks) == 0 {
+		t.copies, t.updatedCopies, t.spilledBlocks = nil, nil, nil
+	}
+	return formerCount - len(t.copies), slotOffsets
 }

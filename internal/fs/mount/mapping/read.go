@@ -24,6 +24,9 @@ func (b backingFile) readPages(ctx context.Context, destination []byte, offset i
 	if err == nil {
 		err = source.AdmitPageRead(ctx)
 	}
+	if err == nil {
+		err = f.waitForCopySpace()
+	}
 	for isAccepted := false; err == nil && !isAccepted; {
 		read.BeginAttempt()
 		// After an expiry, the writers wait again only from the renewal.
@@ -34,7 +37,6 @@ func (b backingFile) readPages(ctx context.Context, destination []byte, offset i
 	if err != nil && errors.Is(context.Cause(ctx), errBeyondEnd) {
 		return errBeyondEnd
 	}
-	f.server.enforceCopyBudget()
 	return err
 }
 

@@ -89,6 +89,8 @@ func Start(config Config) (*Server, error) {
 	s.budget.maxPageCount.Store(computeMaxCopyCount())
 	tasks.StartTask(func() { s.watchFiles(lifetime) })
 	tasks.StartTask(func() { s.sweepClosedFiles(lifetime) })
+	// Close must not wait for a scan, which can wait for a process that hangs in another filesystem.
+	go s.scanMappings(lifetime)
 	go func() {
 		defer close(s.served)
 		connection.Serve(&handler{fuse.NewDefaultRawFileSystem(), s}, fuse.MountOptions{
@@ -111,6 +113,7 @@ func (s *Server) Close(ctx context.Context) {
 		delete(s.backingFiles, id)
 		backing.close(ctx)
 	}
+	_ = s.budget.spill.file.Close() // It can be nil, and nothing needs its bytes.
 }
 
 // GetConnection returns the private connection, which the guard must abort too.

@@ -197,17 +197,15 @@ func (f *mappedFile) findChangedPages(view *fs.View, span pagereads.Interval) (d
 		return nil, nil, err
 	}
 	for offset := span.Offset; offset < span.EndOffset; offset += pageLength {
-		fingerprint, page := f.pages.getFingerprint(offset), f.pages.copies[offset]
+		fingerprint := f.pages.getFingerprint(offset)
 		if fingerprint == 0 || fingerprint == view.GetFingerprint(offset, offset+pageLength) {
 			continue
 		}
-		if page != nil && offset < size {
+		if f.pages.hasCopy(offset) && offset < size {
 			copied = appendPage(copied, offset, maxRequestLength)
 			continue
 		}
-		if page != nil {
-			page.length = 0
-		}
+		f.pages.truncateCopy(offset)
 		f.needsLowering = f.needsLowering || offset >= size
 		f.pages.setFingerprint(offset, 0)
 		dropped = appendPage(dropped, offset, maxSpanLength)

@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -59,6 +60,7 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 			queued = append(queued, f.retrieveStores(credentials, page, pageOffset)...)
 		}
 		close(retrieved)
+		_ = f.server.spillCopies()                   // Only a page read can be refused.
 		_ = waitForAll(context.Background(), queued) // Each commit has a timeout.
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
@@ -117,9 +119,9 @@ func (f *mappedFile) queueStoresLocked(credentials fs.Credentials, data []byte, 
 	added := &commit{interval: pagereads.Interval{Offset: offset, EndOffset: offset + int64(len(data))}, data: data, base: bytes.Clone(data), done: make(chan struct{})}
 	ambiguousPages = map[int64]*pageCopy{}
 	for pageOffset, content := range splitPages(data, offset) {
-		page := f.pages.copies[pageOffset]
+		page, err := f.loadCopyLocked(pageOffset)
 		if page == nil {
-			f.recordFailureLocked(fmt.Errorf("the dirty page at offset %d has no copy", pageOffset))
+			f.recordFailureLocked(cmp.Or(err, fmt.Errorf("the dirty page at offset %d has no copy", pageOffset)))
 			continue
 		}
 		hasStores, needsRetrieval := page.takeStores(content, added.base[pageOffset-offset:], source)
@@ -184,7 +186,7 @@ func (f *mappedFile) runCommit(credentials fs.Credentials, c *commit, earlier []
 	}
 	f.recordFailureLocked(err)
 	for offset, content := range splitPages(c.data, c.interval.Offset) {
-		if page := f.pages.copies[offset]; page != nil {
+		if page, _ := f.loadCopyLocked(offset); page != nil {
 			page.markUncommitted(content, c.base[offset-c.interval.Offset:])
 		}
 	}
