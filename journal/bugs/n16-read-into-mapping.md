@@ -1,6 +1,6 @@
 # N16: bytes that `read` put into a shared mapping were lost
 
-This describes the design before the [mapping inode](../design/mapping-inode.md) and the [read gate and size cache](../design/size-cache.md). The [known issues](../../docs/known-issues.md) have what remains.
+This describes the design before the [mapping inode](../design/mapping-inode.md) and the [read gate and size cache](../design/size-cache.md). [Spilled page copies](../design/spilled-page-copies.md) has the last fix, and the limit that remains.
 
 **Found by** an independent test of the mount, and by Java's `FileChannel.read` into a `MappedByteBuffer`. Pages of the output were zeros, and no call failed.
 

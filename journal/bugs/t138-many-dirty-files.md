@@ -1,6 +1,6 @@
 # T138: a cut-off mount with hundreds of dirty files shows stale pages
 
-**Fixed** by the [mapping inode](../design/mapping-inode.md). The rest describes the design before it.
+**Fixed** by the [mapping inode](../design/mapping-inode.md) and the [expiry margin](../design/expiry-margin.md). The rest describes the design before them.
 
 **Found by** an independent test of the mount. With four dirty pages in each of 400 files, on four shared cores, 155 to 261 mappings were stale for up to 0.6 s after remote writes had returned. Before the fix of T89 it was 0 to 71, for up to 0.08 s.
 

@@ -1,8 +1,8 @@
 # T57: `munmap` returns before another mount's mapping shows its stores
 
-This describes the design before the [mapping inode](../design/mapping-inode.md) and the [read gate and size cache](../design/size-cache.md). The [known issues](../../docs/known-issues.md) have what remains.
+This describes the design before the [mapping inode](../design/mapping-inode.md) and the [read gate and size cache](../design/size-cache.md). What remains is in the [failure model](../../docs/failure-model.md#as-on-other-filesystems): in Linux 6.12, neither `nfs_file_vm_ops` nor `ceph_vmops` has a `close`, so `munmap` is no sync point there either.
 
-**Found by** an independent test of the mount. It is open, and the release has it too.
+**Found by** an independent test of the mount.
 
 **Symptom.** Two mounts store to one file and call `munmap` without `msync`. The other mount's mapping was stale after 106 to 144 of 600 calls, for up to 21 ms. `pread` was never stale.
 

@@ -14,7 +14,7 @@ const (
 // outlasts an outage of 0.9 times its duration, less this interval. That must exceed a failover.
 const SubscriptionRenewalInterval = 375 * time.Millisecond
 
-// MaxSubscriptionExtension limits what a subscriber with slow renewals can add to both durations.
+// MaxSubscriptionExtension limits what a subscriber with slow renewals or a slow expiry can add to both durations.
 const MaxSubscriptionExtension = 5 * time.Second
 
 // The fields of a key under SubscriberPrefix.

@@ -30,6 +30,8 @@ var fixedBugIDs = map[string]string{
 	"outage_shortens_mapped_file":                     "T82",
 	"own_open_breaks_lease":                           "T91",
 	"many_dirty_files_stay_stale":                     "T138",
+	"large_mappings_stay_stale":                       "T138",
+	"large_mappings_stay_stale TRIGGER=processes":     "T138",
 	"stopped_mount_stale_splice":                      "K15",
 	"chmod_and_seek_stall_appends":                    "G10",
 	"rewritten_rows_overrun_reserve":                  "K32",
