@@ -130,7 +130,7 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 	}
 	results := make(chan callResult, 1)
 	connection := peer.useSlotLocked(peer.selectSlotLocked(method, request.attachment != nil))
-	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll, isTransfer: method.IsTransfer, progress: findProgress(ctx, method)}
+	connection.calls[request.callID] = outstandingCall{ctx: ctx, results: results, isLongPoll: method.IsLongPoll, isTransfer: method.IsTransfer, progress: findProgress(ctx, method)}
 	connection.writer.enqueue(request)
 	peer.mutex.Unlock()
 	connection.writer.flush()

@@ -23,6 +23,8 @@ type callResult struct {
 
 // outstandingCall is a call that waits for its result.
 type outstandingCall struct {
+	// ctx is that of the caller.
+	ctx context.Context
 	// results has a capacity of one.
 	results                chan<- callResult
 	isLongPoll, isTransfer bool
@@ -155,6 +157,9 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 		c.completeCall(header.callID, callResult{outcome: ErrNotSent, cause: ErrOverloaded})
 	case kindPong, kindLargePing:
 		c.peer.observePong(header.callID)
+		body.release()
+	case kindProgress:
+		c.recordQueueProgress(header.callID)
 		body.release()
 	case kindAbort:
 		defer body.release()

@@ -44,6 +44,11 @@
 // no byte for 3 s within a frame, or for 10 s with calls in progress, which
 // cancels that client's handlers.
 //
+// # Queues
+//
+// While a handler waits in a queue that advances (clock.BeginQueueWait), the server reports
+// that once a second. Each report restarts the timeouts of the caller (clock.WithCallTimeout).
+//
 // # Relays
 //
 // With ClientConfig.ListRelays, a Client also probes a peer through other servers

@@ -31,6 +31,8 @@ const (
 	kindTunnel
 	// kindLargePing is a ping whose message is padding, and which a server answers with an equal frame.
 	kindLargePing
+	// kindProgress tells the client that a queue has advanced in which the handler of the call waits.
+	kindProgress
 )
 
 // headerBytes is the length of an encoded frameHeader: its fields in order, little-endian.
@@ -73,7 +75,7 @@ func decodeHeader(source *[headerBytes]byte) (frameHeader, error) {
 		messageLimit = maxAddressBytes
 	case kindLargePing:
 		messageLimit = largePingBytes
-	case kindCancel, kindPing, kindOverloaded, kindPong:
+	case kindCancel, kindPing, kindOverloaded, kindPong, kindProgress:
 	default:
 		return header, fmt.Errorf("%w: unknown kind %d", errMalformedFrame, header.kind)
 	}
@@ -86,7 +88,7 @@ func decodeHeader(source *[headerBytes]byte) (frameHeader, error) {
 
 // outgoingFrame owns one reference to each of its buffers.
 type outgoingFrame struct {
-	// callID is non-zero only in a request, which can be withdrawn from the queue.
+	// callID is non-zero only in a request or its response, which can be withdrawn from the queue.
 	callID uint64
 	// encoded is the header and the message.
 	encoded    *buffer.Buffer

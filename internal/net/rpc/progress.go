@@ -1,6 +1,6 @@
 package rpc
 
-// A response is slow if its attachment arrives over more than one tick of the monitor. That tells
+// A response is slow if its attachment or its large message arrives over more than one tick of the monitor. That tells
 // a call that waits for its share of a link from one that waits for its handler, whose response then comes at once.
 
 import (
@@ -61,14 +61,14 @@ func (c *Client) GetLastProgressTime() time.Time {
 
 // responseProgress is the part of a clientConnection that finds slow responses.
 type responseProgress struct {
-	// arrivingCallID is that of the response whose attachment is being read, or 0.
+	// arrivingCallID is that of the response whose attachment or large message is being read, or 0.
 	arrivingCallID atomic.Uint64
 	// checkedCallID is its value at the last tick. peer.mutex guards it.
 	checkedCallID uint64
 }
 
 func (c *clientConnection) readResponseBody(reader *frameReader, header frameHeader) (frameBody, error) {
-	if header.attachmentBytes == 0 {
+	if header.attachmentBytes == 0 && header.messageBytes < readAheadThresholdBytes {
 		return reader.readBody(header)
 	}
 	c.arrivingCallID.Store(header.callID)

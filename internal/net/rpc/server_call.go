@@ -87,6 +87,7 @@ func (c *serverCall) execute() {
 	if err != nil {
 		frame = encodeErrorFrame(kindError, callID, err)
 	}
+	frame.callID = callID
 	c.handler.metrics.calls.RecordCall(startTime, err != nil)
 	c.recordBytes(frame)
 	if c.responseBytes > 0 || c.connection.quota != nil {

@@ -45,7 +45,13 @@ type serverConnection struct {
 	traffic trafficMeter
 
 	mutex sync.Mutex
-	calls map[uint64]context.CancelFunc
+	calls map[uint64]runningCall
+}
+
+// runningCall is a call whose handler has not returned.
+type runningCall struct {
+	cancel   context.CancelFunc
+	progress *clock.CallProgress
 }
 
 func newServerConnection(server *Server, networkConnection net.Conn) *serverConnection {
@@ -56,8 +62,9 @@ func newServerConnection(server *Server, networkConnection net.Conn) *serverConn
 		responseBytes: semaphore.NewWeighted(connectionResponseBytes),
 		budgets:       &server.budgets,
 		releaseQuota:  func() {},
-		calls:         map[uint64]context.CancelFunc{},
+		calls:         map[uint64]runningCall{},
 	}
+	connection.progressReportTime = time.Now()
 	connection.ctx, connection.cancel = context.WithCancelCause(server.ctx)
 	return connection
 }
@@ -72,8 +79,8 @@ func (c *serverConnection) run() {
 	c.cancel(err)
 	_ = c.socket.Close()
 	c.mutex.Lock()
-	for _, cancelCall := range c.calls {
-		cancelCall()
+	for _, call := range c.calls {
+		call.cancel()
 	}
 	c.mutex.Unlock()
 	if cause := context.Cause(c.ctx); !errors.Is(cause, errTransport) && c.server.ctx.Err() == nil {
@@ -127,10 +134,11 @@ func (c *serverConnection) receiveFrame() error {
 	case kindClientName:
 		return c.receiveClientName(header)
 	case kindCancel:
+		c.writer.withdraw(header.callID) // On a slow link, a response that nobody awaits would delay the others.
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if cancelCall := c.calls[header.callID]; cancelCall != nil {
-			cancelCall()
+		if call, isRunning := c.calls[header.callID]; isRunning {
+			call.cancel()
 		}
 		return nil
 	case kindPing:
@@ -224,17 +232,18 @@ func (c *serverConnection) reserveAttachment(budget *classBudget, attachmentByte
 func (c *serverConnection) registerCall(callID uint64) (context.Context, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.calls[callID] != nil {
+	if _, isRunning := c.calls[callID]; isRunning {
 		return nil, fmt.Errorf("%w: call ID %d is already in progress", errMalformedFrame, callID)
 	}
 	ctx, cancelCall := context.WithCancel(context.Background())
-	c.calls[callID] = cancelCall
+	ctx, progress := clock.WithCallProgress(ctx)
+	c.calls[callID] = runningCall{cancelCall, progress}
 	return ctx, nil
 }
 
 func (c *serverConnection) unregisterCall(callID uint64) {
 	c.mutex.Lock()
-	cancelCall := c.calls[callID]
+	cancelCall := c.calls[callID].cancel
 	delete(c.calls, callID)
 	c.mutex.Unlock()
 	cancelCall()

@@ -31,6 +31,9 @@ type serverLiveness struct {
 	// These fields belong to the server's monitor.
 	lastTransferCount uint64
 	inactiveTickCount int
+	// progressReportTime is the time of the last report, at which the socket's receiveCount was reportedReceiveCount.
+	progressReportTime   time.Time
+	reportedReceiveCount uint64
 }
 
 // acknowledgeProgress sends a pong if bytes have arrived for a tickInterval
@@ -75,6 +78,7 @@ func (c *serverConnection) checkLiveness() {
 	if c.inactiveTickCount >= c.getTimeoutTicks() {
 		c.cancel(fmt.Errorf("no bytes transferred for %v", time.Duration(c.inactiveTickCount)*serverTickInterval))
 	}
+	c.reportQueueProgress()
 }
 
 func (c *serverConnection) getTimeoutTicks() int {

@@ -1,0 +1,36 @@
+package rpc
+
+import (
+	"maps"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+)
+
+// reportQueueProgress sends kindProgress for each call whose queue has advanced since the last report.
+func (c *serverConnection) reportQueueProgress() {
+	// A running client sends pings. Reports to a stopped one would count as activity, and keep its handlers running.
+	receiveCount := c.socket.receiveCount.Load()
+	if receiveCount == c.reportedReceiveCount || c.writer.isFull() {
+		return
+	}
+	previousTime := c.progressReportTime
+	c.progressReportTime, c.reportedReceiveCount = time.Now(), receiveCount
+	c.mutex.Lock()
+	calls := maps.Clone(c.calls)
+	c.mutex.Unlock()
+	for callID, call := range calls {
+		if call.progress.GetLastTime().After(previousTime) {
+			c.writer.enqueue(allocateFrame(frameHeader{kind: kindProgress, callID: callID}))
+			c.writer.flushInBackground()
+		}
+	}
+}
+
+func (c *clientConnection) recordQueueProgress(callID uint64) {
+	c.peer.mutex.Lock()
+	defer c.peer.mutex.Unlock()
+	if call, isOutstanding := c.calls[callID]; isOutstanding {
+		clock.RecordProgress(call.ctx)
+	}
+}
