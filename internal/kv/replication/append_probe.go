@@ -16,9 +16,7 @@ func (r *Replica) trimRepeatedProbe(message *raftpb.Message) {
 	if r.leader == nil || message.GetType() != raftpb.MsgApp || len(message.Entries) == 0 {
 		return
 	}
-	firstIndex := message.Entries[0].GetIndex()
-	if state := r.leader.getMember(message.GetTo()); state.firstSentIndex != firstIndex {
-		state.firstSentIndex = firstIndex
+	if sent := r.leader.getMember(message.GetTo()).sentAppends; len(sent) == 0 || sent[len(sent)-1].firstIndex != message.Entries[0].GetIndex() {
 		return
 	}
 	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {

@@ -21,7 +21,7 @@ func TestSequentialWritesSendOneAppendEach(t *testing.T) {
 		time.Sleep(time.Second)
 		var appendCount atomic.Int32
 		c.dropMessages(func(_, destination string, method rpc.Method) bool {
-			if destination == "node1" && method == methodLogMessage {
+			if destination == "node1" && method.ID == methodLogMessage.ID {
 				appendCount.Add(1)
 			}
 			return false

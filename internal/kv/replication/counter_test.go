@@ -112,7 +112,7 @@ func TestWriteThatNoCounterCoversSurvivesARestore(t *testing.T) {
 // restartWithoutRaftMessagesOfNodeOne lets node 1 report its longer log, but win no election.
 func restartWithoutRaftMessagesOfNodeOne(c *testCluster) {
 	c.dropMessages(func(source, _ string, method rpc.Method) bool {
-		return source == c.nodes[1].name && (method == methodControlMessage || method == methodLogMessage)
+		return source == c.nodes[1].name && (method == methodControlMessage || method.ID == methodLogMessage.ID)
 	})
 	for index := range c.nodes {
 		c.startNode(index)

@@ -95,7 +95,7 @@ func measureFailover(t *testing.T, c *testCluster) time.Duration {
 func TestVoterWithLongerLogWinsDespiteOrder(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.dropMessages(func(_, destination string, method rpc.Method) bool {
-			return destination == "node1" && method == methodLogMessage
+			return destination == "node1" && method.ID == methodLogMessage.ID
 		})
 		c.writeValue(1, "only on nodes 0 and 2")
 		c.crashNode(0)

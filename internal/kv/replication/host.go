@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
@@ -60,6 +61,7 @@ type Host struct {
 	syncMonitor           liveness.SyncMonitor
 	linkMonitor           liveness.LinkMonitor
 	transferLimiter       transferLimiter
+	slowAppends           clock.TransferProgress
 	wonElectionCount      atomic.Uint64
 	failoverCampaignCount atomic.Uint64
 

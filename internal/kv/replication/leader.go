@@ -50,8 +50,8 @@ type leaderState struct {
 type memberState struct {
 	// offeredCommitIndex is the highest commit index of an append to the member, whether sent or withheld.
 	offeredCommitIndex uint64
-	// firstSentIndex is the first entry of the last append to the member that had entries.
-	firstSentIndex uint64
+	// sentAppends is in log order. Raft limits its length to maxInFlightCount.
+	sentAppends []sentAppend
 	// If isBehind, the member has been at matchIndex since progressTime.
 	isBehind     bool
 	matchIndex   uint64

@@ -88,7 +88,7 @@ func TestNewLeaderLeavesJointConsensus(t *testing.T) {
 		c.requireConvergence()
 		leader := c.waitForLeader(0)
 		c.dropMessages(func(_, destination string, method rpc.Method) bool {
-			return destination == "node0" && method == methodLogMessage
+			return destination == "node0" && method.ID == methodLogMessage.ID
 		})
 		ctx, cancel := newRequestContext()
 		defer cancel()

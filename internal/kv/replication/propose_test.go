@@ -88,7 +88,7 @@ func TestProposalsBeyondBudgetWaitWithoutElection(t *testing.T) {
 func TestLostAppendsAreRepeated(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
-		c.dropMessages(func(_, _ string, method rpc.Method) bool { return method == methodLogMessage })
+		c.dropMessages(func(_, _ string, method rpc.Method) bool { return method.ID == methodLogMessage.ID })
 		time.AfterFunc(time.Second, c.healNetwork)
 		c.writeValue(1, "repeated")
 		c.requireConvergence()

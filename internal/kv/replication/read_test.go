@@ -46,7 +46,7 @@ func TestPausedLeaderServesNoStaleRead(t *testing.T) {
 func TestNewLeaderReadsOnlyAfterCommitInItsTerm(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
-		c.dropMessages(func(_, _ string, method rpc.Method) bool { return method == methodLogMessage })
+		c.dropMessages(func(_, _ string, method rpc.Method) bool { return method.ID == methodLogMessage.ID })
 		c.crashNode(0)
 		leader := c.findReplica(1, 0)
 		c.waitUntil("node 1 leads", leader.IsLeader)
@@ -140,7 +140,7 @@ func TestFailedTransferRestoresLeaseInNewTerm(t *testing.T) {
 		leader := c.waitForLeader(0)
 		time.Sleep(time.Second)
 		c.dropMessages(func(_, destination string, method rpc.Method) bool {
-			return destination == "node1" && method == methodLogMessage
+			return destination == "node1" && method.ID == methodLogMessage.ID
 		})
 		require.Error(t, leader.TransferLeadership(context.Background(), getNodeID(1)))
 		assert.Greater(t, c.waitForLeader(0).GetStatus().Term, uint64(initialTerm+1))

@@ -75,6 +75,7 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 			}
 			r.lease.observeSupport(message)
 			r.observeMemberRows(message)
+			r.recordAcknowledgement(message)
 			// Index 0 answers a message of an earlier term. Raft would take it for an empty log, and insist on a snapshot.
 			if getMessageType(message) == raftpb.MsgAppResp && !message.Reject && message.Index == 0 {
 				return nil

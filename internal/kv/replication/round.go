@@ -239,6 +239,7 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 				continue
 			}
 			r.trimRepeatedProbe(message)
+			r.recordAppend(message)
 			if !r.sendRaftMessage(message) && message.GetType() == raftpb.MsgApp {
 				r.raft.ReportUnreachable(message.GetTo())
 			}

@@ -99,7 +99,7 @@ func stageRowsWithoutInstalling(t *testing.T, c *testCluster) ([]byte, *Replica)
 	replica := c.findReplica(2, 0)
 	// A partition would only delay the entries, which node 2 would then apply from its log.
 	c.dropMessages(func(_, destination string, method rpc.Method) bool {
-		return method == methodLogMessage && destination == c.nodes[2].name
+		return method.ID == methodLogMessage.ID && destination == c.nodes[2].name
 	})
 	key := c.writeMirroredRow(1)
 	c.writeValue(1, "new")

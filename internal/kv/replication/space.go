@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// campaignBackoff is how long a leader that has stepped down for lack of space leaves the election to the others.
-	campaignBackoff = 3 * time.Second
 	// maxReserveWriteBytes is the largest entry or snapshot page that a replica always accepts.
 	maxReserveWriteBytes = 4 << 10
 	// spaceRefusalTimeout is how long a full follower leaves an entry to the other members.
@@ -22,6 +20,10 @@ type spaceRefusal struct {
 	time  time.Duration
 }
 
+func (h *Host) isOtherMemberLive(member *wire.ReplicaDescriptor) bool {
+	return member.NodeId != h.config.NodeID && h.isMemberLive(member)
+}
+
 // checkSpace is Config.CheckSpace for the local replica of descriptor. If the range has no majority without that one,
 // a refusal would also stop the deletions that free the disk, so it may use all that the engine does not need itself.
 func (h *Host) checkSpace(descriptor *wire.RangeDescriptor, length int) error {
@@ -29,10 +31,7 @@ func (h *Host) checkSpace(descriptor *wire.RangeDescriptor, length int) error {
 	if err == nil || descriptor == nil {
 		return err
 	}
-	isOtherLive := func(member *wire.ReplicaDescriptor) bool {
-		return member.NodeId != h.config.NodeID && h.isMemberLive(member)
-	}
-	if !descriptor.HasMajority(isOtherLive) && descriptor.HasMajority(h.isMemberLive) && h.config.Engine.GetSurplusBytes() >= int64(length) {
+	if !descriptor.HasMajority(h.isOtherMemberLive) && descriptor.HasMajority(h.isMemberLive) && h.config.Engine.GetSurplusBytes() >= int64(length) {
 		return nil
 	}
 	return err
@@ -89,11 +88,7 @@ func (r *Replica) receiveSpaceRefusal(refusal *wire.RaftMessage) {
 	mayAccept := func(member *wire.ReplicaDescriptor) bool {
 		return member.ReplicaId == r.replicaID || r.host.isMemberLive(member) && l.getMember(member.ReplicaId).refusedIndex <= r.raftStatus.GetCommit()
 	}
-	isOtherLive := func(member *wire.ReplicaDescriptor) bool {
-		return member.ReplicaId != r.replicaID && r.host.isMemberLive(member)
-	}
-	if !descriptor.HasMajority(mayAccept) && descriptor.HasMajority(isOtherLive) && !r.host.config.IsFull() {
-		r.stepDown()
-		r.election.campaignBackoffEndTime = r.host.readClock() + campaignBackoff
+	if !descriptor.HasMajority(mayAccept) && descriptor.HasMajority(r.host.isOtherMemberLive) && !r.host.config.IsFull() {
+		r.leaveElectionToOthers()
 	}
 }

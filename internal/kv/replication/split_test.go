@@ -96,7 +96,7 @@ func TestLeaseIsSuspendedDuringSplit(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		leader := c.waitForLeader(0)
 		c.dropMessages(func(_, destination string, method rpc.Method) bool {
-			return destination == "node0" && method == methodLogMessage
+			return destination == "node0" && method.ID == methodLogMessage.ID
 		})
 		ctx, cancel := newRequestContext()
 		defer cancel()

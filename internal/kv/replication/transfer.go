@@ -14,9 +14,8 @@ import (
 // transferTimeout limits each phase of a transfer, during which proposals wait. A phase that times out after MsgTimeoutNow costs an election.
 var transferTimeout = detector.Timeout{Base: 500 * time.Millisecond, RoundTripCount: 2}
 
-// slowLinkCatchUpTimeout extends the wait for the target's log if the entries are queued on a slow link.
-// The proposals that it holds would have waited behind them.
-const slowLinkCatchUpTimeout = 10 * time.Second
+// campaignBackoff is how long a leader that has stepped down for a full disk or a slow link leaves the election to the others.
+const campaignBackoff = 3 * time.Second
 
 // transferState is a transfer of leadership. It waits for the end of the delegated
 // leases. It then holds new proposals until every entry is applied here and
@@ -95,6 +94,12 @@ func (r *Replica) beginForcedTransfer() (isPostponed bool) {
 	return false
 }
 
+// leaveElectionToOthers steps down, and does not campaign for campaignBackoff.
+func (r *Replica) leaveElectionToOthers() {
+	r.stepDown()
+	r.election.campaignBackoffEndTime = r.host.readClock() + campaignBackoff
+}
+
 // maintainTransfer may make the replica step down.
 func (r *Replica) maintainTransfer(now time.Duration) {
 	r.leader.isTransferPostponed = r.mustTransferLeadership() && r.beginForcedTransfer()
@@ -107,15 +112,14 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 	phaseTimeout := transferTimeout.Scale(r.host.GetTransferDelay(r.GetDescriptor(), target.GetNodeId()))
 	if !transfer.holdsProposals && now >= r.lease.getDelegationExpiry() {
 		transfer.holdsProposals, transfer.deadline = true, now+phaseTimeout
-		if r.host.linkMonitor.IsSlow() {
-			transfer.deadline += slowLinkCatchUpTimeout
-		}
 	}
 	// Waiting for a target that has failed would add the timeouts to the failover of its own ranges.
 	hasFailed := target == nil || !r.host.isMemberLive(target) || transfer.holdsProposals && now >= transfer.deadline
 	switch {
 	case hasFailed && current.hasSentTimeoutNow:
 		r.stepDown() // Only a new term can have a lease.
+	case hasFailed && r.host.linkMonitor.IsSlow() && r.GetDescriptor().HasMajority(r.host.isOtherMemberLive):
+		r.leaveElectionToOthers() // The entries are queued on the slow link. An election needs none of them.
 	case hasFailed:
 		r.lease.updateLeadership(func(next *leadership) { next.transfer = nil })
 	case transfer.holdsProposals && !current.hasSentTimeoutNow && current.isReady && (r.appliedIndex == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):

@@ -21,6 +21,9 @@ var (
 	methodFetchSnapshotPage = rpc.Method{ID: 20, Name: "replication.FetchSnapshotPage", Class: rpc.ClassBulk, IsTransfer: true, MinimumRole: certificate.RoleNode}
 )
 
+// methodAppendResponse is methodLogMessage on the control connection, where it does not wait behind the appends of its sender's own ranges.
+var methodAppendResponse = rpc.Method{ID: methodLogMessage.ID, Name: methodLogMessage.Name, Class: rpc.ClassControl}
+
 // minBackgroundSendBytes is the size from which sending costs more than waking another goroutine.
 const minBackgroundSendBytes = 8 << 10
 
@@ -54,8 +57,10 @@ func (h *Host) sendMessageWith(send func(*rpc.Client, string, rpc.Method, rpc.Me
 	message.SenderCounter = h.logWriter.durableCounter.Load()
 	method := methodControlMessage
 	switch getMessageType(message) {
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgApp, raftpb.MsgTimeoutNow:
 		method = methodLogMessage
+	case raftpb.MsgAppResp:
+		method = methodAppendResponse
 	}
 	return send(h.config.Client, address, method, message)
 }

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +19,6 @@ const (
 	minSuspectRoundTrip = 50 * time.Millisecond
 	// slowLinkHoldDuration is the time for which a link stays slow after the last evidence.
 	slowLinkHoldDuration = 30 * time.Second
-	// minLinkBytesPerSecond is a throughput at which a link is busy, and not faulty, whatever its round trips.
-	minLinkBytesPerSecond = 2 << 20
 	// probeInterval is the period of the probes, and paddedProbeInterval that after a series of padded ones.
 	probeInterval       = 500 * time.Millisecond
 	paddedProbeInterval = 5 * time.Second
@@ -45,9 +44,10 @@ type LinkMonitor struct {
 	recurrenceCount int
 }
 
-// RecordLoad records the work behind which a probe may have waited.
+// RecordLoad records the scheduler delay that a probe may have included. Throughput excuses no probe: a
+// link that delays every round trip makes a bad leader, whether its own queue or its latency is the cause.
 func (m *LinkMonitor) RecordLoad(sample LoadSample) {
-	m.queue.recordSample(sample, minLinkBytesPerSecond)
+	m.queue.recordSample(sample, math.Inf(1))
 }
 
 // BeginProbe precedes the probe that RecordProbe ends.

@@ -45,7 +45,7 @@ func TestSlowLinkIsHeldUnlessAPeerNeedsASuccessor(t *testing.T) {
 	assert.False(t, monitor.IsSlow())
 }
 
-func TestQueueingDoesNotMakeALinkSlow(t *testing.T) {
+func TestOnlySchedulerDelayExcusesASlowLink(t *testing.T) {
 	for _, tickLoad := range append(listLoads(8<<20), LoadSample{}) {
 		var monitor LinkMonitor
 		for now := time.Duration(0); now <= 5*time.Second; now += TickInterval {
@@ -55,8 +55,8 @@ func TestQueueingDoesNotMakeALinkSlow(t *testing.T) {
 			}
 		}
 		_, isPadded := monitor.PlanProbe()
-		isIdle := tickLoad == LoadSample{}
-		assert.Equal(t, []bool{isIdle, isIdle}, []bool{monitor.IsSlow(), isPadded}, "load %+v", tickLoad)
+		isSlow := tickLoad.SchedulerDelay == 0
+		assert.Equal(t, []bool{isSlow, isSlow}, []bool{monitor.IsSlow(), isPadded}, "load %+v", tickLoad)
 	}
 }
 

@@ -1,0 +1,54 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// slowAppendRetention exceeds the period in which the callers of GetAppendProgressTime poll it.
+const slowAppendRetention = 10 * time.Second
+
+// sentAppend is an append with entries that its member has not acknowledged.
+type sentAppend struct {
+	firstIndex, lastIndex uint64
+	sendTime              time.Time
+}
+
+// GetAppendProgressTime returns when a follower last acknowledged a slow append that was sent before startTime, or the zero time.
+// All ranges share one connection to each peer, so an entry that was proposed at startTime may be queued behind such an append.
+func (h *Host) GetAppendProgressTime(startTime time.Time) time.Time {
+	return h.slowAppends.GetLastEarlierEndTime(startTime)
+}
+
+// recordAppend ignores a message without entries. An append replaces the records of those that it repeats.
+func (r *Replica) recordAppend(message *raftpb.Message) {
+	if r.leader == nil || len(message.Entries) == 0 {
+		return
+	}
+	state, previousIndex := r.leader.getMember(message.GetTo()), message.GetIndex()
+	keptCount := len(state.sentAppends)
+	for keptCount > 0 && state.sentAppends[keptCount-1].lastIndex > previousIndex {
+		keptCount--
+	}
+	state.sentAppends = append(state.sentAppends[:keptCount], sentAppend{previousIndex + 1, previousIndex + uint64(len(message.Entries)), time.Now()})
+}
+
+// recordAcknowledgement takes a response of the leader's term.
+func (r *Replica) recordAcknowledgement(response *wire.RaftMessage) {
+	if getMessageType(response) != raftpb.MsgAppResp || response.Reject {
+		return
+	}
+	state, acknowledgedCount := r.leader.getMember(response.FromReplicaId), 0
+	for acknowledgedCount < len(state.sentAppends) && state.sentAppends[acknowledgedCount].lastIndex <= response.Index {
+		acknowledgedCount++
+	}
+	if acknowledgedCount > 0 && time.Since(state.sentAppends[0].sendTime) >= clock.SlowTransferDuration {
+		r.host.slowAppends.RecordTransfer(state.sentAppends[0].sendTime, slowAppendRetention)
+	}
+	state.sentAppends = slices.Delete(state.sentAppends, 0, acknowledgedCount)
+}

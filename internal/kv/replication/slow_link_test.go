@@ -1,0 +1,37 @@
+package replication
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// queueLargeEntry proposes an entry that occupies a link of 100 kB/s for 40 s.
+func (c *testCluster) queueLargeEntry(leader *Replica, group uint64) {
+	c.backgroundWork.Go(func() { _, _ = swapValue(leader, group, strings.Repeat("v", 4_000_000)) })
+	time.Sleep(100 * time.Millisecond)
+}
+
+func TestLeaderWithABacklogOnASlowLinkIsReplaced(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.writeValue(1, "first")
+		c.network.LimitBandwidth("node0", 100_000)
+		c.queueLargeEntry(c.findReplica(0, 1), 1)
+		duration := c.waitUntil("another node leads", func() bool { return c.findLeader(1, 0) != nil })
+		assert.Less(t, duration, 8*time.Second)
+		c.writeValue(1, "second")
+	})
+}
+
+func TestAcknowledgementsBypassTheAppendsOfOtherRanges(t *testing.T) {
+	runCluster(t, clusterOptions{rangeCount: 2}, func(t *testing.T, c *testCluster) {
+		c.crashNode(2)
+		c.network.LimitBandwidth("node0", 100_000)
+		c.queueLargeEntry(c.findReplica(1, groupsPerRange), groupsPerRange)
+		_, err := swapValue(c.findReplica(0, 1), 1, "small")
+		require.NoError(t, err)
+	})
+}
