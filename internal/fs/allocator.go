@@ -6,8 +6,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
@@ -18,8 +17,8 @@ const inodeBlockLength = 1 << 14
 // inodeAllocator hands out inode numbers from blocks that it reserves. No number is used twice.
 type inodeAllocator struct {
 	kv *kvclient.Client
-	// semaphore guards the other fields. The unused counters are (usedCounter, lastCounter].
-	semaphore       *semaphore.Weighted
+	// mutex guards the other fields. The unused counters are (usedCounter, lastCounter].
+	mutex           *clock.CallMutex
 	usedCounter     uint64
 	lastCounter     uint64
 	locality        localityChooser
@@ -27,18 +26,18 @@ type inodeAllocator struct {
 }
 
 func newInodeAllocator(client *kvclient.Client, openTable *openTable) *inodeAllocator {
-	return &inodeAllocator{kv: client, semaphore: semaphore.NewWeighted(1), busyDirectories: newBusyDirectoryDetector(client, openTable)}
+	return &inodeAllocator{kv: client, mutex: clock.NewCallMutex(), busyDirectories: newBusyDirectoryDetector(client, openTable)}
 }
 
 // allocateInode returns a number for a child of parent. A file usually shares its
 // parent's range, so that both change in one log entry. Directories spread over the cluster.
 func (a *inodeAllocator) allocateInode(ctx context.Context, parent uint64, mode uint32) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, getCallTimeout(a.kv))
+	ctx, cancel := clock.WithCallTimeout(ctx, getCallTimeout(a.kv))
 	defer cancel()
-	if err := a.semaphore.Acquire(ctx, 1); err != nil {
+	if err := a.mutex.Lock(ctx); err != nil {
 		return 0, err
 	}
-	defer a.semaphore.Release(1)
+	defer a.mutex.Unlock()
 	if a.usedCounter == a.lastCounter {
 		if err := a.reserveBlock(ctx); err != nil {
 			return 0, err

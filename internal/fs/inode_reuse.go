@@ -37,10 +37,10 @@ func (a *inodeAllocator) createWithNewInode(ctx context.Context, parent uint64, 
 		if err := create(inode); !errors.Is(err, errInodeExists) {
 			return err
 		}
-		if err := a.semaphore.Acquire(ctx, 1); err != nil {
+		if err := a.mutex.Lock(ctx); err != nil {
 			return err
 		}
 		a.usedCounter = a.lastCounter
-		a.semaphore.Release(1)
+		a.mutex.Unlock()
 	}
 }

@@ -65,7 +65,7 @@ func (h *holder) waitForBudget(ctx context.Context, budget *semaphore.Weighted, 
 	}
 }
 
-// withProgressTimeout limits a wait for the commits of the holder. The time in which they queue behind the client's transfers does not count.
+// withProgressTimeout limits a wait for the commits of the holder. The time in which they wait in a queue that advances does not count.
 func (h *holder) withProgressTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	kv := h.manager.kv
 	ctx, cancel := clock.WithCallTimeout(ctx, kv.GetTimeout())
@@ -75,7 +75,9 @@ func (h *holder) withProgressTimeout(ctx context.Context) (context.Context, cont
 		}
 		return h.manager.store.GetChunkClient().GetLastTransferTime()
 	})
+	endCallWait := clock.BeginCallWait(ctx, func() *clock.CallProgress { return h.progress })
 	return ctx, func() {
+		endCallWait()
 		endWait()
 		cancel()
 	}

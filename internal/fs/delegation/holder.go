@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -42,6 +43,8 @@ type holder struct {
 	// blockedCount is the number of writes that wait for budget.
 	blockedCount atomic.Int32
 	startTime    time.Time
+	// progress is that of the requests of the background task.
+	progress *clock.CallProgress
 	// accepting ends when ending is set.
 	accepting     context.Context
 	stopAccepting context.CancelFunc
@@ -81,10 +84,11 @@ func startHolder(stream *Stream, log *openLog, lockSessionID uint64, result *con
 		return nil
 	}
 	initial := summarizeHeader(result.Header)
+	ctx, progress := clock.WithCallProgress(m.lifetime)
 	h := &holder{
 		manager: m, stream: stream, grant: buildGrant(log.descriptor, lockSessionID), lockSessionID: lockSessionID, log: log.writer,
 		budget: semaphore.NewWeighted(wire.MaxHolderBytes), wakeups: make(chan struct{}, 1), ended: make(chan struct{}),
-		last: initial, durable: initial, startTime: time.Now(), lastWriteTime: time.Now(),
+		last: initial, durable: initial, startTime: time.Now(), lastWriteTime: time.Now(), progress: progress,
 	}
 	h.accepting, h.stopAccepting = context.WithCancel(m.lifetime)
 	h.budget.TryAcquire(wire.MaxHolderBytes)
@@ -94,7 +98,7 @@ func startHolder(stream *Stream, log *openLog, lockSessionID uint64, result *con
 	m.kv.AddHolder(h)
 	go func() {
 		defer m.tasks.EndTask()
-		h.run(m.lifetime)
+		h.run(ctx)
 	}()
 	return h
 }

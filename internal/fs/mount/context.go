@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +37,11 @@ func (s *server) withRequestTimeout(ctx context.Context, byteCount int64) (conte
 	if byteCount == 0 {
 		return clock.WithCallTimeout(ctx, s.getRequestTimeout(0))
 	}
-	return clock.WithSlidingTimeout(ctx, s.getRequestTimeout(byteCount), func() time.Time { return s.fileSystem.GetLastTransferTime().Add(s.getRequestTimeout(0)) })
+	ctx, progress := clock.WithCallProgress(ctx)
+	return clock.WithSlidingTimeout(ctx, s.getRequestTimeout(byteCount), func() time.Time {
+		advanceTimes := []time.Time{progress.GetLastTime(), s.fileSystem.GetLastTransferTime()}
+		return slices.MaxFunc(advanceTimes, time.Time.Compare).Add(s.getRequestTimeout(0))
+	})
 }
 
 func (c *requestContext) getTimed() context.Context {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/detector"
@@ -51,7 +52,7 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 	for _, participant := range participants {
 		delay = max(delay, r.store.router.GetRangeDelay(participant.group))
 	}
-	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout.Scale(delay))
+	attemptContext, cancel := clock.WithCallTimeout(ctx, attemptTimeout.Scale(delay))
 	defer cancel()
 	running := r.store.attempts.beginAttempt(transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp), cancel)
 	commit.AttemptId = running.id

@@ -98,7 +98,7 @@ func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) (
 		case !clock.Sleep(ctx, tailRetryDelay):
 			return nil, ctx.Err()
 		case time.Since(startTime) > tailTimeout && attemptCount >= minTailAttemptCount:
-			if _, err := r.store.revokeConflicts(ctx, &machine.DelegatedError{Delegations: unresolved}, false); err != nil {
+			if _, err := r.revokeConflicts(ctx, &machine.DelegatedError{Delegations: unresolved}, false); err != nil {
 				return nil, err
 			}
 			attemptCount = 0

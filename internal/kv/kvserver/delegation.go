@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/machine"
@@ -38,6 +41,10 @@ type revocationSet struct {
 	revoke RevokeFunc
 	calls  singleflight.Group
 	slots  *semaphore.Weighted
+	// progress maps the key of each revocation that has a slot to its *clock.CallProgress.
+	progress sync.Map
+	// lastAdmitted is the progress of the last revocation that got a slot.
+	lastAdmitted atomic.Pointer[clock.CallProgress]
 	// contentionTimes holds the time at which a request last met a delegation of each group.
 	contentionTimes *lru.Cache[uint64, time.Time]
 }
@@ -47,19 +54,37 @@ func newRevocationSet(revoke RevokeFunc) *revocationSet {
 	return &revocationSet{revoke: revoke, slots: semaphore.NewWeighted(maxParallelRevocations), contentionTimes: contentionTimes}
 }
 
+// findProgress returns the progress of the revocation of key, or of the queue in which it waits for a slot.
+func (s *revocationSet) findProgress(key string) *clock.CallProgress {
+	if progress, hasSlot := s.progress.Load(key); hasSlot {
+		return progress.(*clock.CallProgress)
+	}
+	return s.lastAdmitted.Load()
+}
+
+func (s *revocationSet) runRevocation(ctx context.Context, key string, delegation *wire.Delegation) error {
+	if err := s.slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.slots.Release(1)
+	ctx, progress := clock.WithCallProgress(ctx)
+	s.lastAdmitted.Store(progress)
+	s.progress.Store(key, progress)
+	defer s.progress.Delete(key)
+	return s.revoke(ctx, delegation)
+}
+
 // revokeDelegation is a RevokeFunc that shares the work of concurrent callers, and that outlasts ctx.
 func (s *Store) revokeDelegation(ctx context.Context, delegation *wire.Delegation) error {
-	key := delegation.GetID().GetKey()
-	finished := s.revocations.calls.DoChan(string(key[:]), func() (any, error) {
+	encodedID := delegation.GetID().GetKey()
+	key := string(encodedID[:])
+	defer clock.BeginCallWait(ctx, func() *clock.CallProgress { return s.revocations.findProgress(key) })()
+	finished := s.revocations.calls.DoChan(key, func() (any, error) {
 		if !s.tasks.BeginTask() {
 			return nil, errClosed
 		}
 		defer s.tasks.EndTask()
-		if err := s.revocations.slots.Acquire(s.lifetime, 1); err != nil {
-			return nil, err
-		}
-		defer s.revocations.slots.Release(1)
-		return nil, s.revocations.revoke(s.lifetime, delegation)
+		return nil, s.revocations.runRevocation(s.lifetime, key, delegation)
 	})
 	select {
 	case result := <-finished:
@@ -71,12 +96,16 @@ func (s *Store) revokeDelegation(ctx context.Context, delegation *wire.Delegatio
 
 // revokeConflicts returns true if cause is a *machine.DelegatedError and its request
 // may be repeated now. Otherwise it returns cause, or the error of a revocation. isContention starts regrantDelay.
-func (s *Store) revokeConflicts(ctx context.Context, cause error, isContention bool) (mayRepeat bool, err error) {
+func (r *rangeServer) revokeConflicts(ctx context.Context, cause error, isContention bool) (mayRepeat bool, err error) {
 	conflict, isConflict := errors.AsType[*machine.DelegatedError](cause)
 	if !isConflict {
 		return false, cause
 	}
 	defer slowlog.BeginStep().End(ctx, "revoke a write delegation")
+	// A node that has lost the leadership for its slow link would finish long after its successor.
+	ctx, stop := r.bindToLeadership(ctx)
+	defer stop()
+	s := r.store
 	err = cmp.Or(concurrent.Map(conflict.Delegations, maxParallelRevocations, func(delegation *wire.Delegation) error {
 		if isContention {
 			s.revocations.contentionTimes.Add(delegation.GetGroup(), time.Now())
@@ -84,7 +113,7 @@ func (s *Store) revokeConflicts(ctx context.Context, cause error, isContention b
 		return s.revokeDelegation(ctx, delegation)
 	})...)
 	if err != nil {
-		return false, fmt.Errorf("revoke a write delegation: %w", err)
+		return false, fmt.Errorf("revoke a write delegation: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	return true, nil
 }

@@ -2,12 +2,14 @@ package kvserver
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
@@ -30,6 +32,8 @@ type rangeServer struct {
 	reservations reservationTable
 	load         loadMeter
 	maintenance  maintenanceState
+	// slowCommandTime is the end of the last proposal that has taken clock.SlowTransferDuration, or nil.
+	slowCommandTime atomic.Pointer[time.Time]
 	// inlineBytes is limited by maxRangeInlineBytes.
 	inlineBytes atomic.Int64
 	// continuations has one proposer for each continuation, so that other commands alternate with its steps.
@@ -53,7 +57,7 @@ func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command)
 			r.startContinuations(result.Continuations)
 		}
 		// The holder or the log settles a delegation. No other client wants the file then.
-		if mayRepeat, err := r.store.revokeConflicts(ctx, err, command.GetAbort() == nil); !mayRepeat {
+		if mayRepeat, err := r.revokeConflicts(ctx, err, command.GetAbort() == nil); !mayRepeat {
 			return result, err
 		}
 	}
@@ -80,12 +84,30 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*m
 		return nil, err
 	}
 	defer slowlog.BeginStep().End(ctx, "replicate")
+	startTime := time.Now()
 	applied, err := r.replica.Propose(ctx, encoded, isUrgent(command))
 	if err != nil {
 		return nil, err
 	}
+	if time.Since(startTime) >= clock.SlowTransferDuration {
+		r.slowCommandTime.Store(new(time.Now()))
+	}
 	result := applied.(*machine.Result)
 	return result, result.Err
+}
+
+// beginQueueWait restarts the client's timeout while replication is slow but advances. A request may wait for the keys
+// or the locks of any command in its range, and that command for the appends of any range. Otherwise a request that waits is stuck.
+func (r *rangeServer) beginQueueWait(ctx context.Context) (endWait func()) {
+	startTime := time.Now()
+	return clock.BeginQueueWait(ctx, func() time.Time {
+		commandTime := r.slowCommandTime.Load()
+		if commandTime == nil || commandTime.Before(startTime) {
+			return r.store.host.GetAppendProgressTime(startTime)
+		}
+		// The next step of a transaction is proposed when the previous one ends.
+		return slices.MaxFunc([]time.Time{*commandTime, r.store.host.GetAppendProgressTime(*commandTime)}, time.Time.Compare)
+	})
 }
 
 // proposeForOutcome applies a command that meets no lock.

@@ -41,7 +41,7 @@ func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func()
 	defer waiter.finish()
 	for {
 		timestamp, conflict, err := tryRead()
-		mayRepeat, err := r.store.revokeConflicts(ctx, err, true)
+		mayRepeat, err := r.revokeConflicts(ctx, err, true)
 		if mayRepeat {
 			continue
 		}

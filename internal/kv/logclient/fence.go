@@ -33,8 +33,10 @@ type fenceEvent struct {
 // afterSequence+1 that they hold. That includes every record that a quorum has synced or ever will.
 // A closed log has no records. It fails with ErrLogTruncated or ErrUnavailable.
 func (c *Client) FenceLog(ctx context.Context, log *wire.LogDescriptor, afterSequence uint64) ([]*wire.LogRecord, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.kv.GetTimeout())
+	ctx, cancel := clock.WithCallTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()
+	ctx, responseProgress := rpc.WithProgress(ctx)
+	defer clock.BeginQueueWait(ctx, responseProgress.GetLastTime)()
 	events := make(chan fenceEvent)
 	report := func(event fenceEvent) {
 		select {
