@@ -16,6 +16,7 @@ const slowAppendRetention = 10 * time.Second
 // sentAppend is an append with entries that its member has not acknowledged.
 type sentAppend struct {
 	firstIndex, lastIndex uint64
+	byteCount             int
 	sendTime              time.Time
 }
 
@@ -35,15 +36,23 @@ func (r *Replica) recordAppend(message *raftpb.Message) {
 	for keptCount > 0 && state.sentAppends[keptCount-1].lastIndex > previousIndex {
 		keptCount--
 	}
-	state.sentAppends = append(state.sentAppends[:keptCount], sentAppend{previousIndex + 1, previousIndex + uint64(len(message.Entries)), time.Now()})
+	sent := sentAppend{firstIndex: previousIndex + 1, lastIndex: previousIndex + uint64(len(message.Entries)), sendTime: time.Now()}
+	for _, entry := range message.Entries {
+		sent.byteCount += len(entry.Data)
+	}
+	state.sentAppends = append(state.sentAppends[:keptCount], sent)
 }
 
 // recordAcknowledgement takes a response of the leader's term.
 func (r *Replica) recordAcknowledgement(response *wire.RaftMessage) {
-	if getMessageType(response) != raftpb.MsgAppResp || response.Reject {
+	if getMessageType(response) != raftpb.MsgAppResp {
 		return
 	}
 	state, acknowledgedCount := r.leader.getMember(response.FromReplicaId), 0
+	if response.Reject { // A member that waits for a snapshot has no backlog.
+		state.sentAppends = slices.DeleteFunc(state.sentAppends, func(sent sentAppend) bool { return sent.firstIndex == response.Index+1 })
+		return
+	}
 	for acknowledgedCount < len(state.sentAppends) && state.sentAppends[acknowledgedCount].lastIndex <= response.Index {
 		acknowledgedCount++
 	}

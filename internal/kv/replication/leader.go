@@ -186,6 +186,7 @@ func (r *Replica) tickLeader(now time.Duration, isTickDue bool) error {
 		_, err := r.truncateLeaderLog(now)
 		return err
 	}
+	r.detectBacklogs(now)
 	isLogFinal, err := r.truncateLeaderLog(now)
 	needsHeartbeat := r.hasPendingRequests() || r.hasLaggingMember()
 	l.nextTickTime = now + leaderTickInterval

@@ -29,6 +29,8 @@ type peer struct {
 	delay atomic.Int64
 	// roundTrip is the field of that name in the last heartbeat.
 	roundTrip atomic.Int64
+	// backlogEndTime is in the future while appends to the peer are overdue.
+	backlogEndTime atomic.Int64
 	// recoveryEndTime is recoveryDuration after the peer's last outage, and 0 before the first.
 	recoveryEndTime atomic.Int64
 	// storedCounter belongs to runCounterWriter.

@@ -35,3 +35,29 @@ func TestAcknowledgementsBypassTheAppendsOfOtherRanges(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// runWithBacklog runs test while node 0 has a backlog of range 0 for node 1, which its range 3 needs too.
+func runWithBacklog(t *testing.T, test func(t *testing.T, otherLeader *Replica)) {
+	runCluster(t, clusterOptions{rangeCount: 4}, func(t *testing.T, c *testCluster) {
+		c.crashNode(2)
+		c.network.LimitBandwidth("node1", 100_000)
+		c.queueLargeEntry(c.findReplica(0, 1), 1)
+		time.Sleep(2 * time.Second)
+		test(t, c.findReplica(0, 3*groupsPerRange))
+	})
+}
+
+func TestSmallAppendsBypassTheBacklogOfAnotherRange(t *testing.T) {
+	runWithBacklog(t, func(t *testing.T, otherLeader *Replica) {
+		_, err := swapValue(otherLeader, 3*groupsPerRange, "small")
+		require.NoError(t, err)
+	})
+}
+
+func TestTransferToANodeWithABacklogIsRefusedWithoutAnElection(t *testing.T) {
+	runWithBacklog(t, func(t *testing.T, otherLeader *Replica) {
+		term := otherLeader.GetLeaderTerm()
+		require.ErrorContains(t, otherLeader.TransferLeadership(t.Context(), getNodeID(1)), "backlog")
+		assert.Equal(t, term, otherLeader.GetLeaderTerm())
+	})
+}

@@ -55,6 +55,9 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 	if !r.canLead(target) {
 		return fmt.Errorf("node %x is not a live voter of range %x with all its rows, a correct clock, and a fast disk and link", nodeID, r.rangeID)
 	}
+	if r.host.hasBacklog(nodeID) { // MsgTimeoutNow would time out behind the backlog, which costs an election.
+		return fmt.Errorf("node %x has a backlog of appends, and cannot take over range %x", nodeID, r.rangeID)
+	}
 	if transfer := r.lease.getLeadership().transfer; transfer != nil {
 		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, transfer.targetID)
 	}

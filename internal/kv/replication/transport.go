@@ -36,33 +36,40 @@ func getMessageType(message *wire.RaftMessage) raftpb.MessageType {
 
 // sendMessage never blocks. It returns false if message was dropped.
 func (h *Host) sendMessage(message *wire.RaftMessage) bool {
-	return h.sendMessageWith((*rpc.Client).Send, message)
+	return h.sendMessageWith((*rpc.Client).Send, selectMethod(message), message)
 }
 
 // sendRaftMessage leaves the encryption and the system call of a large append to
 // another goroutine if earlier entries are in flight, whose apply would otherwise wait.
 func (r *Replica) sendRaftMessage(message *raftpb.Message) bool {
 	converted := r.convertToWire(message)
+	if r.canBypassBacklog(converted) {
+		return r.host.sendMessageWith((*rpc.Client).Send, methodBypassingAppend, converted)
+	}
 	if converted.Index > r.appliedIndex && measureEntries(converted) >= minBackgroundSendBytes {
-		return r.host.sendMessageWith((*rpc.Client).SendInBackground, converted)
+		return r.host.sendMessageWith((*rpc.Client).SendInBackground, methodLogMessage, converted)
 	}
 	return r.host.sendMessage(converted)
 }
 
-func (h *Host) sendMessageWith(send func(*rpc.Client, string, rpc.Method, rpc.Message) bool, message *wire.RaftMessage) bool {
+func (h *Host) sendMessageWith(send func(*rpc.Client, string, rpc.Method, rpc.Message) bool, method rpc.Method, message *wire.RaftMessage) bool {
 	address, isKnown := h.config.ResolveAddress(message.ToNodeId)
 	if !isKnown || !h.isRunning() || !h.getPeer(message.ToNodeId).hasConfirmedDisk.Load() {
 		return false
 	}
 	message.SenderCounter = h.logWriter.durableCounter.Load()
-	method := methodControlMessage
+	return send(h.config.Client, address, method, message)
+}
+
+func selectMethod(message *wire.RaftMessage) rpc.Method {
 	switch getMessageType(message) {
 	case raftpb.MsgApp, raftpb.MsgTimeoutNow:
-		method = methodLogMessage
+		return methodLogMessage
 	case raftpb.MsgAppResp:
-		method = methodAppendResponse
+		return methodAppendResponse
+	default:
+		return methodControlMessage
 	}
-	return send(h.config.Client, address, method, message)
 }
 
 // newReply returns a message of kind to the sender of message.
