@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
@@ -31,7 +29,7 @@ type openInode struct {
 	stream      *delegation.Stream
 	callTimeout time.Duration
 	// semaphore serializes the changes to the inode's pin and locks.
-	semaphore *semaphore.Weighted
+	semaphore *clock.CallMutex
 	// lockWaiters has its own mutex.
 	lockWaiters lockWaiters
 	// cacheMutex guards cacheSet, which is nil while the inode has no Cache.
@@ -60,10 +58,10 @@ type openInode struct {
 func (o *openInode) runExclusively(ctx context.Context, action func(context.Context) error) error {
 	ctx, cancel := clock.WithCallTimeout(ctx, o.callTimeout)
 	defer cancel()
-	if err := o.semaphore.Acquire(ctx, 1); err != nil {
+	if err := o.semaphore.Lock(ctx); err != nil {
 		return err
 	}
-	defer o.semaphore.Release(1)
+	defer o.semaphore.Unlock()
 	return action(ctx)
 }
 
@@ -99,7 +97,7 @@ func (t *openTable) addHandle(inode uint64) *openInode {
 	defer t.mutex.Unlock()
 	open := t.inodes[inode]
 	if open == nil {
-		open = &openInode{inode: inode, stream: t.newStream(inode), callTimeout: t.callTimeout, semaphore: semaphore.NewWeighted(1), merges: mergeQueue{commitSlot: make(chan struct{}, 1)}}
+		open = &openInode{inode: inode, stream: t.newStream(inode), callTimeout: t.callTimeout, semaphore: clock.NewCallMutex(), merges: mergeQueue{commitSlot: make(chan struct{}, 1)}}
 		open.batches.commitSlots = make(chan struct{}, batchSlotCount)
 		t.inodes[inode] = open
 	}

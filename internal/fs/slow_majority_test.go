@@ -81,18 +81,24 @@ func TestReaderLeavesTheRevocationOfADeposedLeader(t *testing.T) {
 }
 
 func TestCallWaitsWhileASlowFollowerCatchesUp(t *testing.T) {
+	t.Run("the other follower fails", func(t *testing.T) { runSlowCatchUp(t, 2) })
+	t.Run("the leader fails", func(t *testing.T) { runSlowCatchUp(t, 0) })
+}
+
+// runSlowCatchUp isolates the node whose index is failedOffset above the leader's.
+func runSlowCatchUp(t *testing.T, failedOffset int) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		putValue := func(length int) {
 			_, err := cluster.kv.CommitIdempotent(t.Context(), kvclient.Put(fs.RootInode, []byte("key"), &wire.Value{Data: make([]byte, length)}))
 			require.NoError(t, err)
 		}
 		leaderIndex := cluster.WaitForLeader(fs.RootInode)
-		defer cluster.limitBandwidth((leaderIndex+1)%3, 50_000)()
+		defer cluster.limitBandwidth((leaderIndex+1)%3, 100_000)()
 		// The other follower commits these entries. The slow one needs 40 s for them.
-		for range 40 {
+		for range 80 {
 			putValue(50_000)
 		}
-		cluster.IsolateNode((leaderIndex + 2) % 3)
+		cluster.IsolateNode((leaderIndex + failedOffset) % 3)
 		defer cluster.Heal()
 		putValue(1)
 	})

@@ -19,18 +19,24 @@ func NewCallMutex() *CallMutex { return &CallMutex{slot: semaphore.NewWeighted(1
 
 // Lock returns the error of ctx if ctx ends first.
 func (m *CallMutex) Lock(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
+	if err := ctx.Err(); err != nil || m.TryLock(ctx) {
 		return err
 	}
-	if !m.slot.TryAcquire(1) {
-		endWait := BeginCallWait(ctx, m.lastHolder.Load)
-		err := m.slot.Acquire(ctx, 1)
-		if endWait(); err != nil {
-			return err
-		}
+	endWait := BeginCallWait(ctx, m.lastHolder.Load)
+	err := m.slot.Acquire(ctx, 1)
+	if endWait(); err == nil {
+		m.lastHolder.Store(findCallProgress(ctx))
 	}
-	m.lastHolder.Store(findCallProgress(ctx))
-	return nil
+	return err
+}
+
+// TryLock is Lock without a wait. It reports whether the call of ctx holds the mutex.
+func (m *CallMutex) TryLock(ctx context.Context) bool {
+	isLocked := m.slot.TryAcquire(1)
+	if isLocked {
+		m.lastHolder.Store(findCallProgress(ctx))
+	}
+	return isLocked
 }
 
 // Unlock admits the first waiter.

@@ -33,6 +33,7 @@ type proberTable struct {
 type prober struct {
 	cancel   context.CancelFunc
 	finished chan struct{}
+	progress *clock.CallProgress
 	// proberTable.mutex guards these fields.
 	waiterCount int
 	lastError   error
@@ -56,6 +57,7 @@ func (t *proberTable) waitForLeader(ctx context.Context, descriptor *wire.RangeD
 		followerRetry = time.After(followerRetryInterval)
 	}
 	running := t.addWaiter(descriptor, call.request.Group)
+	defer clock.BeginCallWait(ctx, func() *clock.CallProgress { return running.progress })()
 	select {
 	case <-running.finished:
 	case <-followerRetry:
@@ -83,7 +85,8 @@ func (t *proberTable) addWaiter(descriptor *wire.RangeDescriptor, group uint64) 
 	running := t.probers[descriptor.RangeId]
 	if running == nil {
 		ctx, cancel := context.WithCancel(t.client.lifetime)
-		running = &prober{cancel: cancel, finished: make(chan struct{})}
+		ctx, progress := clock.WithCallProgress(ctx)
+		running = &prober{cancel: cancel, progress: progress, finished: make(chan struct{})}
 		t.probers[descriptor.RangeId] = running
 		t.client.startBackground(func() {
 			t.sendProbes(ctx, running, descriptor, group)

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -46,9 +44,9 @@ type Subscription struct {
 	subscriber Subscriber
 	startTime  clock.Instant
 	// requestSlot is held during a request, so that no retry of an older request follows a newer one.
-	requestSlot *semaphore.Weighted
+	requestSlot *clock.CallMutex
 	// registrationSlot is held from the choice of an extension until it is stored.
-	registrationSlot *semaphore.Weighted
+	registrationSlot *clock.CallMutex
 
 	mutex sync.Mutex
 	// latest is the newest version that the client has seen, and acknowledged is the newest that the cache is known to reflect.
@@ -76,7 +74,7 @@ type Subscription struct {
 func (c *Client) Subscribe(group uint64, key []byte, subscriber Subscriber) *Subscription {
 	s := &Subscription{
 		client: c, key: cacheKey{group, string(key)}, subscriber: subscriber, startTime: clock.Now(),
-		requestSlot: semaphore.NewWeighted(1), registrationSlot: semaphore.NewWeighted(1),
+		requestSlot: clock.NewCallMutex(), registrationSlot: clock.NewCallMutex(),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -110,14 +108,14 @@ func (s *Subscription) Confirm(ctx context.Context, observed wire.HeaderVersion,
 		if err := retry.wait(ctx); err != nil {
 			return wire.HeaderVersion{}, fmt.Errorf("subscribe to group %#x: %w", s.key.group, err)
 		}
-		if err := s.requestSlot.Acquire(ctx, 1); err != nil {
+		if err := s.requestSlot.Lock(ctx); err != nil {
 			return wire.HeaderVersion{}, fmt.Errorf("%w: subscribe to group %#x: %w", ErrUnavailable, s.key.group, err)
 		}
 		var err error
 		if _, isConfirmed := s.tryConfirm(observed, needsEveryChange); !isConfirmed {
 			err = s.client.sendSubscriptions(ctx, []*Subscription{s})
 		}
-		s.requestSlot.Release(1)
+		s.requestSlot.Unlock()
 		// A leader that is about to hand over or split its range grants only registered subscriptions.
 		if err == nil && s.HasExpired() {
 			err = s.register(ctx)

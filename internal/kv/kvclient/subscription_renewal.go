@@ -54,25 +54,26 @@ func (c *Client) renewDueSubscriptions() {
 }
 
 func (c *Client) renewBatch(due []*Subscription) {
+	ctx, _ := clock.WithCallProgress(c.lifetime)
 	var batch []*Subscription
 	for _, s := range due {
 		// A grant replaces this retry with the next renewal.
 		s.mutex.Lock()
 		s.scheduleRenewal(maxRetryDelay)
 		s.mutex.Unlock()
-		if s.requestSlot.TryAcquire(1) {
-			defer s.requestSlot.Release(1)
+		if s.requestSlot.TryLock(ctx) {
+			defer s.requestSlot.Unlock()
 			batch = append(batch, s)
 		}
 	}
-	_ = c.sendSubscriptions(c.lifetime, batch)
+	_ = c.sendSubscriptions(ctx, batch)
 }
 
 func (s *Subscription) renewNow(ctx context.Context) error {
-	if err := s.requestSlot.Acquire(ctx, 1); err != nil {
+	if err := s.requestSlot.Lock(ctx); err != nil {
 		return err
 	}
-	defer s.requestSlot.Release(1)
+	defer s.requestSlot.Unlock()
 	return s.client.sendSubscriptions(ctx, []*Subscription{s})
 }
 
@@ -212,10 +213,10 @@ func (s *Subscription) findRegistrationKey() []byte {
 func (s *Subscription) isRegistered() bool { return s.findRegistrationKey() != nil }
 
 func (s *Subscription) register(ctx context.Context) error {
-	if err := s.registrationSlot.Acquire(ctx, 1); err != nil {
+	if err := s.registrationSlot.Lock(ctx); err != nil {
 		return fmt.Errorf("%w: register in group %#x: %w", ErrUnavailable, s.key.group, err)
 	}
-	defer s.registrationSlot.Release(1)
+	defer s.registrationSlot.Unlock()
 	s.mutex.Lock()
 	extension, margin := s.desiredExtension, s.desiredMargin
 	s.mutex.Unlock()
@@ -230,7 +231,8 @@ func (s *Subscription) register(ctx context.Context) error {
 
 // registerAndRenew is repeated by the next renewal if it fails.
 func (s *Subscription) registerAndRenew() {
-	err := s.register(s.client.lifetime)
+	ctx, _ := clock.WithCallProgress(s.client.lifetime)
+	err := s.register(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isRegistering = false; err == nil && s.isRegistered() {
