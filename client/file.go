@@ -69,17 +69,21 @@ func (f *File) Name() string { return f.path }
 func (f *File) runCall(operation string, call func() error) error {
 	f.closeMutex.RLock()
 	defer f.closeMutex.RUnlock()
-	if f.isClosed || f.client.lifetime.Err() != nil {
-		return &iofs.PathError{Op: operation, Path: f.path, Err: iofs.ErrClosed}
+	return runFileCall(f.ctx, operation, f.path, f.isClosed || f.client.lifetime.Err() != nil, call)
+}
+
+func runFileCall(ctx context.Context, operation, path string, isClosed bool, call func() error) error {
+	if isClosed {
+		return &iofs.PathError{Op: operation, Path: path, Err: iofs.ErrClosed}
 	}
-	if err := f.ctx.Err(); err != nil {
-		return newPathError(operation, f.path, err)
+	if err := ctx.Err(); err != nil {
+		return newPathError(operation, path, err)
 	}
 	err := call()
 	if err == io.EOF { //nolint:errorlint // a wrapped io.EOF comes from a broken connection
 		return err
 	}
-	return newPathError(operation, f.path, err)
+	return newPathError(operation, path, err)
 }
 
 // runPositionedCall is runCall with positionMutex held.

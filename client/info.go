@@ -97,8 +97,10 @@ func (i fileInfo) Sys() any {
 // directoryEntry implements io/fs.DirEntry.
 type directoryEntry struct {
 	// directory may be closed.
-	directory *File
-	entry     fs.Entry
+	directory interface {
+		describeEntry(fs.Entry) (iofs.FileInfo, error)
+	}
+	entry fs.Entry
 }
 
 func (e directoryEntry) Name() string        { return e.entry.Name }
@@ -106,8 +108,9 @@ func (e directoryEntry) IsDir() bool         { return e.Type().IsDir() }
 func (e directoryEntry) Type() iofs.FileMode { return fileTypes[e.entry.Type] }
 func (e directoryEntry) String() string      { return iofs.FormatDirEntry(e) }
 
-func (e directoryEntry) Info() (iofs.FileInfo, error) {
-	directory, client := e.directory, e.directory.client
-	attributes, err := client.fileSystem.Lookup(directory.ctx, client.credentials, directory.inode, e.entry.Name)
-	return newFileInfo("lstat", path.Join(directory.path, e.entry.Name), attributes, cmp.Or(directory.ctx.Err(), err))
+func (e directoryEntry) Info() (iofs.FileInfo, error) { return e.directory.describeEntry(e.entry) }
+
+func (f *File) describeEntry(entry fs.Entry) (iofs.FileInfo, error) {
+	attributes, err := f.client.fileSystem.Lookup(f.ctx, f.client.credentials, f.inode, entry.Name)
+	return newFileInfo("lstat", path.Join(f.path, entry.Name), attributes, cmp.Or(f.ctx.Err(), err))
 }

@@ -14,13 +14,17 @@ const copyBufferBytes = 4 << 20
 
 // ReadFile returns one snapshot of the content of the file at path.
 func (c *Client) ReadFile(ctx context.Context, path string) ([]byte, error) {
-	file, err := c.Open(ctx, path)
+	return readWholeFile(c.Open(ctx, path))
+}
+
+// readWholeFile takes the results of an open call.
+func readWholeFile(file io.ReadCloser, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	var content bytes.Buffer
-	if _, err := file.WriteTo(&content); err != nil {
+	if _, err := io.Copy(&content, file); err != nil {
 		return nil, err
 	}
 	return content.Bytes(), nil

@@ -46,6 +46,17 @@ type treeClient struct {
 }
 
 func executeTree(r *round) outcome {
+	t := runTree(r, func(clients []*treeClient) {
+		runConcurrently(len(clients), func(index int) { clients[index].runCalls() })
+	})
+	if t == nil {
+		return outcome{}
+	}
+	return outcome{verify: t.verify, sizeBytes: 1}
+}
+
+// runTree creates the directories, and passes their clients to runClients. It returns nil if a fault prevented that.
+func runTree(r *round, runClients func([]*treeClient)) *treeRound {
 	t := &treeRound{round: r}
 	r.lastWriteID.Store(history.DirectoryCount)
 	clients := r.newClients(treeClientCount)
@@ -56,7 +67,7 @@ func executeTree(r *round) outcome {
 		paths = append(paths, paths[parent]+"/"+entryNames[index])
 		t.initial[parent][index] = history.GetDirectory(index)
 		if !owner.try("mkdir", func() error { return unix.Mkdir(owner.getPath(paths[index]), uint32(index)) }) {
-			return outcome{}
+			return nil
 		}
 	}
 	var treeClients []*treeClient
@@ -65,15 +76,15 @@ func executeTree(r *round) outcome {
 		for index, path := range paths {
 			descriptor, isOpen := c.open(path, unix.O_RDONLY|unix.O_DIRECTORY)
 			if !isOpen {
-				return outcome{}
+				return nil
 			}
 			defer c.close(descriptor)
 			member.directories[index] = descriptor
 		}
 		treeClients = append(treeClients, member)
 	}
-	runConcurrently(len(clients), func(index int) { treeClients[index].runCalls() })
-	return outcome{verify: t.verify, sizeBytes: 1}
+	runClients(treeClients)
+	return t
 }
 
 // verify looks up every name that is reachable from the root.
@@ -110,15 +121,20 @@ func (c *treeClient) drawEntry() history.Entry {
 // runCalls stops at the first indeterminate call, because each one multiplies the cost of the check.
 func (c *treeClient) runCalls() {
 	for range treeCallsPerClient {
-		c.pause(treePause)
-		operation := history.TreeOperation{Kind: treeKinds[c.random.IntN(len(treeKinds))], Entry: c.drawEntry(), Target: c.drawEntry()}
-		if operation.Kind == history.Create {
-			operation.Object = history.Object{ID: uint16(c.tree.lastWriteID.Add(1)), IsDirectory: c.random.IntN(4) == 0}
-		}
-		if c.runOperation(operation).IsIndeterminate() {
+		if !c.runRandomCall(treePause) {
 			return
 		}
 	}
+}
+
+// runRandomCall returns false after an indeterminate call.
+func (c *treeClient) runRandomCall(maxPause time.Duration) bool {
+	c.pause(maxPause)
+	operation := history.TreeOperation{Kind: treeKinds[c.random.IntN(len(treeKinds))], Entry: c.drawEntry(), Target: c.drawEntry()}
+	if operation.Kind == history.Create {
+		operation.Object = history.Object{ID: uint16(c.tree.lastWriteID.Add(1)), IsDirectory: c.random.IntN(4) == 0}
+	}
+	return !c.runOperation(operation).IsIndeterminate()
 }
 
 // runOperation makes the call, and records and returns it with its result.
