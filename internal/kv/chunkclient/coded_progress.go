@@ -1,11 +1,13 @@
 package chunkclient
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/quorum"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -86,6 +88,9 @@ func (w *payloadWrite) checkCodedProgress(route *wire.Route) error {
 	if err := w.checkFailures(pendingMembers); err != nil {
 		return err
 	}
+	if err := w.checkUnresponsiveMember(descriptor, pendingMembers); err != nil {
+		return err
+	}
 	if w.majorityTime.IsZero() || time.Since(w.majorityTime) < probeDelay {
 		return nil
 	}
@@ -109,6 +114,8 @@ func (w *payloadWrite) checkFailures(pendingMembers []*wire.ReplicaDescriptor) e
 			w.firstFailureTime = now
 		}
 		switch w.lastFailureTime = now; {
+		case transfer.hasFailed() && errors.Is(transfer.err, rpc.ErrNoListener): // Overload refuses no connection.
+			return transfer.err
 		case now.Sub(w.firstFailureTime) < min(c.kv.GetPressure(member.NodeId).GetQueueDelay(), maxFailureDelay):
 		case !isReachable:
 			return fmt.Errorf("node %016x is unreachable", member.NodeId)

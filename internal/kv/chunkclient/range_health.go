@@ -32,7 +32,7 @@ func (c *Client) RateRange(group uint64) RangeHealth {
 	descriptor := route.Range
 	lacksCode := wire.GetSpace(group) == wire.SpaceCoded && descriptor.Code == nil
 	health := RangeHealth{IsKnown: true, HasLeader: c.leaderless.hasLeader(route), IsComplete: !lacksCode && !descriptor.IsSealed && c.hasWorkingQuorum(descriptor)}
-	if descriptor.Code != nil && slices.ContainsFunc(descriptor.Replicas, c.isOutlier) {
+	if descriptor.Code != nil && (slices.ContainsFunc(descriptor.Replicas, c.isOutlier) || c.avoidsUnresponsiveMember(descriptor)) {
 		health.IsComplete = false
 	}
 	for _, member := range descriptor.Replicas {

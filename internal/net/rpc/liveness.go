@@ -16,6 +16,8 @@ const (
 	// longPollPingInterval is the pause between the pings of a connection that has only long polls.
 	// It adds to their failure detection, and must stay well below the server's busyTimeoutTicks.
 	longPollPingInterval = 2 * time.Second
+	// queuedTransferPingInterval replaces it while a transfer is among the long polls, because a write waits for that transfer.
+	queuedTransferPingInterval = 400 * time.Millisecond
 
 	// The delay between probes grows by one tick after each fastProbeCount failures.
 	fastProbeCount          = 20
@@ -110,7 +112,7 @@ func (p *peer) getIdleDelayLocked(now time.Time) time.Duration {
 	delay := idleTimeout
 	for _, connection := range p.slots {
 		if connection != nil && len(connection.calls) > 0 {
-			delay = min(delay, longPollPingInterval-now.Sub(connection.lastBusyTime))
+			delay = min(delay, connection.getLongPollPingIntervalLocked()-now.Sub(connection.lastBusyTime))
 		}
 	}
 	return delay
@@ -156,7 +158,7 @@ func (c *clientConnection) checkLivenessLocked(now time.Time, needsPings bool) (
 	hasReceived, c.lastReceiveCount = receiveCount != c.lastReceiveCount, receiveCount
 	c.checkProgressLocked(now, hasReceived)
 	isBusy = c.hasUnansweredFrame || !c.isEstablished || needsPings || c.hasOrdinaryCallLocked()
-	if !isBusy && len(c.calls) > 0 && now.Sub(c.lastBusyTime) >= longPollPingInterval {
+	if !isBusy && len(c.calls) > 0 && now.Sub(c.lastBusyTime) >= c.getLongPollPingIntervalLocked() {
 		// Bytes that arrived since the previous tick may be that old, so only a new ping proves liveness.
 		c.hasUnansweredFrame, isBusy, hasReceived = true, true, false
 	}
@@ -193,6 +195,15 @@ func (c *clientConnection) hasOrdinaryCallLocked() bool {
 		}
 	}
 	return false
+}
+
+func (c *clientConnection) getLongPollPingIntervalLocked() time.Duration {
+	for _, call := range c.calls {
+		if call.isTransfer {
+			return queuedTransferPingInterval
+		}
+	}
+	return longPollPingInterval
 }
 
 func newReceiveTimeoutError(waitDuration time.Duration) error {

@@ -47,7 +47,7 @@ type Method struct {
 	// IsEnrollment also accepts a client whose certificate is absent or expired, so the handler must authenticate it.
 	IsEnrollment bool
 	// IsLongPoll marks a call that waits for an event, possibly for hours. While a
-	// connection has only such calls, it is pinged once per longPollPingInterval.
+	// connection has only such calls, it is pinged once per longPollPingInterval or queuedTransferPingInterval.
 	IsLongPoll bool
 	// IsTransfer keeps a call outstanding while its peer is suspected, because a repetition would send its bytes again.
 	// The call fails only after detector.FailureTimeout, so a caller that has an alternative must check Client.IsReachable.

@@ -16,6 +16,18 @@ func (c *Client) GetDelay(address string) time.Duration {
 	return value.(*peer).getDelay()
 }
 
+// GetWaitDuration returns the time for which bytes from the peer at address have been expected, and none has arrived.
+func (c *Client) GetWaitDuration(address string) time.Duration {
+	value, exists := c.peers.Load(address)
+	if !exists {
+		return 0
+	}
+	peer := value.(*peer)
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return peer.detector.GetWaitDuration()
+}
+
 func (p *peer) getDelay() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

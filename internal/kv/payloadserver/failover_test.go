@@ -1,0 +1,85 @@
+package payloadserver_test
+
+import (
+	"crypto/rand"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/chunkclient"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// maxFailureStall is the promised limit on the stall of a call by a node's failure. The tests measure it in virtual time.
+const maxFailureStall = 2 * time.Second
+
+// attemptChunk writes 1 MiB as a caller that could store it elsewhere.
+func (f *fixture) attemptChunk(client *testcluster.Client) error {
+	data := buffer.Allocate(1 << 20)
+	defer data.Release()
+	put := kvclient.Put(f.group, wire.AppendOffset([]byte(rand.Text()), 1<<20), &wire.Value{}).WithGuards(kvclient.IsAbsent())
+	return client.Chunks.AttemptCodedPayload(f.t.Context(), put, data)
+}
+
+// Two members are saturated, so the overload is general. A hedge then needs a budget, and a refused connection does not.
+func TestFailureOfASaturatedMemberStallsNoWrite(t *testing.T) {
+	const budgetChunkCount = 51
+	for name, isKilled := range map[string]bool{"isolated": false, "killed": true} {
+		t.Run(name, func(t *testing.T) {
+			runCoded(t, func(t *testing.T, f *fixture) {
+				client, failedIndex := f.client, (f.WaitForLeader(f.group)+1)%f.voterCount
+				for index := 0; index < budgetChunkCount && !isKilled; index++ {
+					require.NoError(t, f.attemptChunk(client))
+				}
+				f.Network.LimitInboundBandwidth(f.GetNodeName(failedIndex), 2<<20)
+				f.Network.LimitInboundBandwidth(f.GetNodeName((failedIndex+1)%f.voterCount), 2<<20)
+				var load sync.WaitGroup
+				for range 24 {
+					other := f.StartClient()
+					for range 8 {
+						load.Go(func() { _ = f.writeChunk(other, 1<<20) })
+					}
+				}
+				time.Sleep(8 * time.Second)
+				result := make(chan error)
+				go func() { result <- f.attemptChunk(client) }()
+				time.Sleep(1500 * time.Millisecond)
+				assert.True(t, kvclient.NewRouter(client.KV).Pressures.IsSaturationWidespread())
+
+				startTime := time.Now()
+				if isKilled {
+					f.CrashNode(failedIndex)
+				} else {
+					f.IsolateNode(failedIndex)
+				}
+				assert.ErrorIs(t, <-result, chunkclient.ErrNotCoded)
+				assert.Less(t, time.Since(startTime), maxFailureStall)
+				load.Wait()
+			})
+		})
+	}
+}
+
+func TestFailureOfASlowMemberStallsNoWrite(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		client, slowIndex := f.client, (f.WaitForLeader(f.group)+1)%f.voterCount
+		require.NoError(t, f.attemptChunk(client))
+		f.Network.SetAddedLatency(f.GetNodeName(slowIndex), 600*time.Millisecond)
+		f.WaitUntil("the client has measured the delay", func() bool {
+			return f.writeChunk(client, 1<<20) == nil && kvclient.NewRouter(client.KV).RPC.GetDelay(f.GetNodeName(slowIndex)) > time.Second
+		})
+		require.NoError(t, f.attemptChunk(client), "a member that is only slow must be awaited")
+
+		f.IsolateNode(slowIndex)
+		startTime := time.Now()
+		require.ErrorIs(t, f.attemptChunk(client), chunkclient.ErrNotCoded)
+		assert.Less(t, time.Since(startTime), maxFailureStall)
+		assert.False(t, client.Chunks.RateRange(f.group).IsComplete, "the next attempt must avoid the member")
+	})
+}
