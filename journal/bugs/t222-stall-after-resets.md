@@ -1,9 +1,9 @@
 # T222: calls stall for 21 s after a burst of TCP resets
 
-**Found by** the recorded fault check at 5559eeb. It is a regression: version 3 had no stall in four bursts, and this code stalled in each of three runs, after about every second burst.
+**Found by** the recorded fault check at 5559eeb. Seven nodes and three mounts run its workloads. For 6 s, nftables resets one side of a connection for 3% of the packets. Calls then stayed stalled for 20 to 25 s on an intact network, and some gave `EIO`. Version 3 had no stall.
 
-**Trigger.** Seven nodes and three mounts run the history check's workloads in a network namespace. For 6 s, nftables resets one side of a connection for 3% of the packets, and the network is then intact for 22 s. Calls stay stalled for 20 to 25 s. A write and a commit gave `EIO` 21 s after the end of the fault. No answer was wrong.
+**Cause.** Goroutine dumps showed clients in `performHandshake` for over 20 s, and `ss` showed their bytes acknowledged and nothing sent since. A handshake has no pings, so no packet exposed the reset. Each suspicion then pinged an idle connection, whose answer recorded the wait of the half-open one as a slow round trip of the peer. The timeout of 5 s plus six delays thereby outran the wait.
 
-**Suspected cause, not proved.** A [suspicion now closes no connection](../design/failure-detection.md). A half-open connection then waits for the scaled failure timeout at its maximum (`hasTimedOutLocked` in `rpc/liveness.go`), although the peer answers on others. Nodes logged round trips of 7.1 s on loopback, so the time without an answer seems to count as a round trip.
+**Fix.** A wait counts only for the connection that has received bytes. In virtual time, a silent connection is then replaced within 5.7 s instead of 10 to 30 s (`TestWaitOfAHalfOpenConnectionIsNoRoundTrip`). A dialed connection also sends TCP keepalive probes until its handshake ends, which exposes a reset after 1 s instead of 5 s (`TestHalfOpenHandshakeFailsWithoutATimeout`). A second, parallel handshake was rejected, because handshakes would rise with the load.
 
-**Open.** No fix was tried, and it has no test in the project.
+**Result.** Two runs with 166,000 calls had no stall. One `copy_file_range` gave `EIO` at once during a burst, as three had before. The read gate is the suspected cause.

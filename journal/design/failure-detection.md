@@ -42,6 +42,28 @@ The same overload, in the order of the runs, on a shared machine with a load ave
 
 No write fails, but the medians of suspicions and campaigns are over three times as high. A starved node that answers fast for a second and then stalls looks like one with separate outages, so the promise of 2 s was given priority. Not tried: keeping the samples for 4 s after the delay has ended, so that one slow round trip restores it.
 
+## Sessions and call timeouts (K34)
+
+Under CPU quotas, 11 of 13 expired sessions belonged to clients that had exited: `Close` gave up after 2 s. It now waits while a majority is reachable. Heartbeats took up to 18 s too, so a late client also sends keepalives (`fs/session_keepalive.go`), and a call's timeout grows by 48 delays of its range.
+
+| Code | Failed writes | Expired sessions | Bytes per byte | MiB/s |
+|---|---|---|---|---|
+| Before | 0, 8 | 12, 4 | 1.85, 1.74 | 24, 29 |
+| After | 0 | 0 | 2.72 | 43 |
+| With the next section | 0, 0 | 0, 0 | 3.18, 2.79 | 35, 28 |
+
+**The rise of the bytes per byte is unexplained.** The later runs include other changes, on a shared machine. With messages of 0.7 s and 1 s, two mounts had no error; at 1 s, writes had failed and reads had hung. At 1.4 s both still happened. The suspected cause of the hang is that every subscription grant expires on its way.
+
+## Giving up a failed member early
+
+| Stall of a coded write, in virtual time | Before | After |
+|---|---|---|
+| A slow member is isolated | 3.05 s | 1.2 s |
+| A saturated member is killed | 3.85 s | 0.05 s |
+| A saturated member is isolated | 7.1 s | 1.55 s |
+
+A refused connection ends the wait at once. A transfer that waits for a credit pings after 0.4 s instead of 2 s. A member without a byte for 1.1 s is given up, under general overload only within the hedge budget; without a budget, the write still waits up to 5 s longer. The election that replaces a slow leader is unchanged.
+
 ## What failed
 
 - **Forgetting the delay after 4 s without a slow sample.** At a one-way latency of 2 s, connections failed before the next sample, so the delay never grew and no leader was elected. Only a fast round trip now ends it (`TestRangeWithASlowMajorityKeepsItsLeader`).
@@ -65,4 +87,3 @@ No write fails, but the medians of suspicions and campaigns are over three times
 - A path that completes dials but drops data gets its relay after 5 s. Followers forward requests meanwhile.
 - A faulty disk or link goes unnoticed while its node's processor is saturated, until it stalls.
 - A request restarts its timeout when an earlier request *of its own client* completes. One that waits alone for 25 s behind other clients still fails, unless it waits for a credit.
-- Sessions still expire after 11 epochs. A queue in the session's own range delays the expiry too, but a queue on the client's link does not. One session expired in each of the first three runs above, and none later.
