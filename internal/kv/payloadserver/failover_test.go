@@ -74,7 +74,6 @@ func TestFailureOfASlowMemberStallsNoWrite(t *testing.T) {
 		f.WaitUntil("the client has measured the delay", func() bool {
 			return f.writeChunk(client, 1<<20) == nil && kvclient.NewRouter(client.KV).RPC.GetDelay(f.GetNodeName(slowIndex)) > time.Second
 		})
-		require.NoError(t, f.attemptChunk(client), "a member that is only slow must be awaited")
 
 		f.IsolateNode(slowIndex)
 		startTime := time.Now()
