@@ -4,6 +4,10 @@
 
 **Cause.** Goroutine dumps showed clients in `performHandshake` for over 20 s, and `ss` showed their bytes acknowledged and nothing sent since. A handshake has no pings, so no packet exposed the reset. Each suspicion then pinged an idle connection, whose answer recorded the wait of the half-open one as a slow round trip of the peer. The timeout of 5 s plus six delays thereby outran the wait.
 
-**Fix.** A wait counts only for the connection that has received bytes. In virtual time, a silent connection is then replaced within 5.7 s instead of 10 to 30 s (`TestWaitOfAHalfOpenConnectionIsNoRoundTrip`). A dialed connection also sends TCP keepalive probes until its handshake ends, which exposes a reset after 1 s instead of 5 s (`TestHalfOpenHandshakeFailsWithoutATimeout`). A second, parallel handshake was rejected, because handshakes would rise with the load.
+**Fix.** A dialed connection sends TCP keepalive probes until its handshake ends, which exposes a reset after 1 s instead of 5 s (`TestHalfOpenHandshakeFailsWithoutATimeout`). A second, parallel handshake was rejected, because handshakes would rise with the load.
 
 **Result.** Two runs with 166,000 calls had no stall. One `copy_file_range` gave `EIO` at once during a burst, as three had before. The read gate is the suspected cause.
+
+**What failed.** Those runs also counted a wait only for the connection that received bytes (cbb39b2, with its test). That ended the growth of the timeout, but `TestKeyWaitsForTheCreditOfASaturatedMember` then failed 3 of 20 runs instead of 0 of 30, so it was removed. The runs were not repeated.
+
+**Open.** One connection whose packets are dropped without a reset still takes 10 to 30 s to be replaced.

@@ -53,16 +53,12 @@ func (d *Detector) RecordRoundTrip(duration time.Duration, endTime time.Time) {
 // RestartWait restarts the timeouts, for new connections to the peer.
 func (d *Detector) RestartWait() { d.waitDuration = 0 }
 
-// RecordArrival records that one connection has received bytes after expecting them for connectionWait. It precedes the Tick that reports the bytes.
-//
-// The wait since the ping is the only measurement on connections with long transfers. The wait of another connection
-// is no measurement, because that connection may be half-open. Its timeout would then grow faster than its wait.
-func (d *Detector) RecordArrival(connectionWait time.Duration, now time.Time) {
-	d.estimator.recordWait(max(min(connectionWait, d.waitDuration)-d.GetPingTimeout(), 0), now)
-}
-
 // Tick records whether the caller expects bytes from the peer, and whether any have arrived since the previous tick.
-func (d *Detector) Tick(expectsBytes, hasReceivedBytes bool) State {
+func (d *Detector) Tick(now time.Time, expectsBytes, hasReceivedBytes bool) State {
+	if hasReceivedBytes {
+		// The wait since the ping is the only measurement on connections with long transfers.
+		d.estimator.recordWait(max(d.waitDuration-d.GetPingTimeout(), 0), now)
+	}
 	if d.waitDuration += TickInterval; hasReceivedBytes || !expectsBytes {
 		d.RestartWait()
 	}

@@ -27,7 +27,7 @@ func (d *testDetector) recordRoundTrips(count int, duration time.Duration) {
 
 // measureTimeout returns the time without bytes after which the peer has expectedState.
 func (d *testDetector) measureTimeout(expectedState detector.State) time.Duration {
-	for d.RestartWait(); d.Tick(true, false) != expectedState; {
+	for d.RestartWait(); d.Tick(d.now, true, false) != expectedState; {
 		d.now = d.now.Add(detector.TickInterval)
 	}
 	return d.GetWaitDuration()
@@ -80,8 +80,7 @@ func TestDelayEndsAfterOneSecondOfFastRoundTrips(t *testing.T) {
 func (d *testDetector) receiveBytes(duration time.Duration) {
 	for range duration / detector.TickInterval {
 		d.now = d.now.Add(detector.TickInterval)
-		d.RecordArrival(d.GetWaitDuration(), d.now)
-		d.Tick(true, true)
+		d.Tick(d.now, true, true)
 	}
 }
 
@@ -109,8 +108,7 @@ func TestRepeatedWaitsForBytesRaiseTheDelay(t *testing.T) {
 	d := newTestDetector()
 	for range 2 {
 		d.measureTimeout(detector.Suspected)
-		d.RecordArrival(d.GetWaitDuration(), d.now)
-		assert.Equal(t, detector.Responsive, d.Tick(true, true))
+		assert.Equal(t, detector.Responsive, d.Tick(d.now, true, true))
 	}
 	assert.Positive(t, d.GetDelay())
 }

@@ -120,23 +120,17 @@ func (p *peer) getIdleDelayLocked(now time.Time) time.Duration {
 
 // checkConnectionsLocked reports whether any connection expects bytes from the peer.
 func (p *peer) checkConnectionsLocked(now time.Time) (isBusy bool) {
-	hasReceived, longestEndedWait := false, time.Duration(0)
+	hasReceived := false
 	// One connection pings a slow peer even without a call, so that the timeouts shrink when that peer recovers.
 	needsPings := p.detector.GetDelay() > 0 && now.Sub(p.lastUseTime) < idleTimeout
 	for _, connection := range p.slots {
 		if connection != nil {
-			waitDuration := connection.waitDuration
 			connectionIsBusy, connectionHasReceived := connection.checkLivenessLocked(now, needsPings || p.isSuspected)
 			isBusy, needsPings = isBusy || connectionIsBusy, needsPings && !connection.isEstablished
-			if connectionHasReceived {
-				hasReceived, longestEndedWait = true, max(longestEndedWait, waitDuration)
-			}
+			hasReceived = hasReceived || connectionHasReceived
 		}
 	}
-	if hasReceived {
-		p.detector.RecordArrival(longestEndedWait, now)
-	}
-	state := p.detector.Tick(isBusy, hasReceived)
+	state := p.detector.Tick(now, isBusy, hasReceived)
 	isNewSuspicion := state == detector.Suspected && p.failure == nil
 	switch {
 	case hasReceived:
