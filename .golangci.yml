@@ -111,6 +111,7 @@ linters:
             - github.com/nereidfs/nereid/internal/kv/kvclient
             - github.com/nereidfs/nereid/internal/kv/logclient
             - github.com/nereidfs/nereid/internal/kv/chunkclient
+            - github.com/nereidfs/nereid/internal/kv/namedsnapshot$
             - github.com/nereidfs/nereid/internal/fs
         cluster:
           list-mode: lax
@@ -176,6 +177,7 @@ linters:
             - { pkg: github.com/nereidfs/nereid/internal/kv/replication, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/logclient, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/chunkclient, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/namedsnapshot, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/payloadserver, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
         kv-level-2:
@@ -183,10 +185,11 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/logclient, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/chunkclient, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/namedsnapshot, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/payloadserver, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
         kv-level-3:
-          files: ["**/internal/kv/payloadserver/**", "**/internal/kv/logclient/**", "**/internal/kv/chunkclient/**", "!$test"]
+          files: ["**/internal/kv/payloadserver/**", "**/internal/kv/logclient/**", "**/internal/kv/chunkclient/**", "**/internal/kv/namedsnapshot/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
         fs-level-1:
@@ -270,7 +273,7 @@ linters:
             - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
         kv-client:
-          files: ["**/internal/kv/kvclient/**", "**/internal/kv/logclient/**", "**/internal/kv/chunkclient/**", "!$test"]
+          files: ["**/internal/kv/kvclient/**", "**/internal/kv/logclient/**", "**/internal/kv/chunkclient/**", "**/internal/kv/namedsnapshot/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/mvcc, desc: it is server code }
             - { pkg: github.com/nereidfs/nereid/internal/kv/readlease, desc: it is server code }

@@ -36,12 +36,18 @@ func authorizeRangeRequest(caller certificate.Identity, request *wire.RangeReque
 		return nil
 	case request.GetPrepare() != nil || request.GetResolve() != nil:
 		return fmt.Errorf("%w: %v cannot prepare or resolve a transaction, which requires the node role", rpc.ErrAccessDenied, caller)
+	case caller.Role != certificate.RoleAdmin && slices.ContainsFunc(request.GetTransaction().GetOperations(), isCatalogOperation):
+		return fmt.Errorf("%w: %v cannot change snapshots, which requires the admin role", rpc.ErrAccessDenied, caller)
 	case caller.Role != certificate.RoleReadOnly:
 		return nil
 	case !isReaderRequest(request, uint64(caller.ID)):
 		return fmt.Errorf("%w: %v can change only its own sessions and open files", rpc.ErrAccessDenied, caller)
 	}
 	return nil
+}
+
+func isCatalogOperation(operation *wire.Operation) bool {
+	return operation.GetGroup() == wire.SnapshotCatalogGroup
 }
 
 func getRequestID(request *wire.RangeRequest) *wire.RequestID {

@@ -8,6 +8,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -96,16 +97,13 @@ func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ 
 		}
 	}
 	err := s.Host.Recover(step, func(descriptor *wire.RangeDescriptor) (commands [][]byte, err error) {
-		for _, operation := range fs.BuildRecoveryOperations(int64(descriptor.GetRecoveryNumber()), mayLackRows) {
-			if !descriptor.ContainsGroup(operation.Group) {
-				continue
-			}
-			commit := &wire.Command_Commit{Commit: &wire.CommitCommand{Operations: []*wire.Operation{operation}}}
-			command, err := (&wire.Command{Timestamp: s.Host.ReadWallTime(), Group: operation.Group, Body: commit}).MarshalVT()
+		for _, command := range buildRecoveryCommands(descriptor, mayLackRows) {
+			command.Timestamp = s.Host.ReadWallTime()
+			encoded, err := command.MarshalVT()
 			if err != nil {
 				return nil, err
 			}
-			commands = append(commands, command)
+			commands = append(commands, encoded)
 		}
 		return commands, nil
 	})
@@ -113,6 +111,23 @@ func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ 
 		s.Logger.Warn("recovered ranges without a majority", "source", step.Source, "ranges", step.Ranges)
 	}
 	return nil, nil, err
+}
+
+// buildRecoveryCommands returns the first commands of the recovered range with descriptor.
+func buildRecoveryCommands(descriptor *wire.RangeDescriptor, mayLackRows bool) (commands []*wire.Command) {
+	if wire.GetSpace(descriptor.FirstGroup) == wire.SpaceMetadata {
+		recovery := &wire.NamedSnapshotCommand{Action: wire.NamedSnapshotCommand_RECOVER, MayLackRows: mayLackRows}
+		commands = append(commands, &wire.Command{Group: descriptor.FirstGroup, Body: &wire.Command_NamedSnapshot{NamedSnapshot: recovery}})
+	}
+	// If the snapshot catalog is lost, an empty one makes the ranges drop the snapshots that have no name any more.
+	createCatalog := kvclient.Update(wire.SnapshotCatalogGroup, wire.SnapshotCatalogKey())
+	for _, operation := range append(fs.BuildRecoveryOperations(int64(descriptor.GetRecoveryNumber()), mayLackRows), createCatalog) {
+		if descriptor.ContainsGroup(operation.Group) {
+			commit := &wire.CommitCommand{Operations: []*wire.Operation{operation}}
+			commands = append(commands, &wire.Command{Group: operation.Group, Body: &wire.Command_Commit{Commit: commit}})
+		}
+	}
+	return commands
 }
 
 // checkStep repeats the planner's check on this node's own routes, which may be newer.

@@ -231,6 +231,7 @@ func (i *instance) startBackgroundTasks(m *member) {
 			Metrics: &m.maintenanceMetrics, Logger: i.config.Logger,
 		}
 		i.tasks.Go(func() { maintenance.Run(i.lifetime, config) })
+		i.tasks.Go(func() { i.runSnapshotCoordinator(m) })
 		i.tasks.Go(func() { i.payloads.RunScrub(i.lifetime, i.config.ScrubInterval) })
 	}
 }

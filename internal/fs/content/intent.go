@@ -21,6 +21,12 @@ func BuildUnmarkOperations(inode uint64, extent *wire.Extent, timestamp int64) [
 
 // DeleteIntents deletes the intents that lie wholly within one of the dead extents.
 func (s *Store) DeleteIntents(ctx context.Context, inode uint64, deadExtents []*wire.Extent) error {
+	return s.DeleteIntentsExcept(ctx, inode, deadExtents, func(*wire.Extent, int64) bool { return false })
+}
+
+// DeleteIntentsExcept is DeleteIntents for the intents that isRetained rejects.
+// The timestamp that isRetained receives is at most that of the intent's commit (invariant 2).
+func (s *Store) DeleteIntentsExcept(ctx context.Context, inode uint64, deadExtents []*wire.Extent, isRetained func(intent *wire.Extent, timestamp int64) bool) error {
 	parts := func(yield func(*wire.Extent) bool) {
 		for _, extent := range deadExtents {
 			for part := range SplitSource(extent, schema.ChunkSize) {
@@ -39,7 +45,7 @@ func (s *Store) DeleteIntents(ctx context.Context, inode uint64, deadExtents []*
 		var deletions []*wire.Operation
 		err := s.kv.VisitPages(ctx, scans, func(index int, rows []*wire.Row) error {
 			for _, row := range rows {
-				if batch[index].ContainsSource(locateIntent(row, batch[index])) {
+				if intent := locateIntent(row, batch[index]); batch[index].ContainsSource(intent) && !isRetained(intent, getStagingTimestamp(row.Value)) {
 					deletions = append(deletions, kvclient.Delete(row.Group, row.Key))
 				}
 			}
@@ -53,6 +59,14 @@ func (s *Store) DeleteIntents(ctx context.Context, inode uint64, deadExtents []*
 		}
 	}
 	return nil
+}
+
+// getStagingTimestamp returns 0 for an intent without a request ID, whose key a recovery has written again after its commit.
+func getStagingTimestamp(intent *wire.Value) int64 {
+	if len(intent.Data) == 0 {
+		return 0
+	}
+	return intent.Timestamp
 }
 
 // ReadBoundaryIntents returns, for each extent, the distinct intents that hold

@@ -20,22 +20,32 @@ import (
 // collectGarbage acts on the garbage records that are older than content.RetentionTime
 // and than the snapshot of every view lease.
 func (c *Collector) collectGarbage(ctx context.Context, inode uint64, rows []*wire.Row) error {
-	oldestViewTimestamp, err := c.findOldestView(ctx, inode)
+	oldestViewTimestamp, snapshots, err := c.findReaders(ctx, inode)
 	if err != nil {
 		return err
 	}
 	var (
-		dueRows []*wire.Row
-		// Unmarshaling appends to the repeated fields, so garbage collects all due records.
+		recordChanges []*wire.Operation
+		// garbage collects the due records, without the dead extents that a named snapshot may name.
 		garbage wire.GarbageRecord
 	)
 	for _, row := range rows {
-		if row.Value.Timestamp <= oldestViewTimestamp {
-			if err := garbage.UnmarshalVT(row.Value.Data); err != nil {
-				return fmt.Errorf("decode garbage record %x: %w", row.Key, err)
-			}
-			dueRows = append(dueRows, row)
+		record := &wire.GarbageRecord{FirstTimestamp: row.Value.Timestamp}
+		if err := record.UnmarshalVT(row.Value.Data); err != nil {
+			return fmt.Errorf("decode garbage record %x: %w", row.Key, err)
 		}
+		snapshotTimestamp, isKnown := findPrecedingSnapshot(snapshots, record.FirstTimestamp)
+		if !isKnown || record.FirstTimestamp > oldestViewTimestamp {
+			continue
+		}
+		garbage.SparseExtents = append(garbage.SparseExtents, record.SparseExtents...)
+		change := kvclient.Delete(row.Group, row.Key)
+		if snapshotTimestamp == 0 {
+			garbage.DeadExtents = append(garbage.DeadExtents, record.DeadExtents...)
+		} else if change, err = c.retainIntents(ctx, row, record, snapshotTimestamp); err != nil {
+			return err
+		}
+		recordChanges = append(recordChanges, change.WithGuards(kvclient.IsUnchanged(row.Value)))
 	}
 	if err := c.store.DeleteIntents(ctx, inode, garbage.DeadExtents); err != nil {
 		return err
@@ -44,7 +54,22 @@ func (c *Collector) collectGarbage(ctx context.Context, inode uint64, rows []*wi
 	if err := c.mergeIntents(ctx, inode, garbage.SparseExtents); err != nil && !errors.Is(err, kvclient.ErrNoSpace) {
 		return err
 	}
-	return c.deleteUnchangedRows(ctx, inode, dueRows)
+	return c.kv.CommitByGroup(ctx, recordChanges)
+}
+
+// findReaders returns the result of findOldestView, and the named snapshots of the inode's range.
+// It follows the read of the garbage records, so a snapshot that it omits is newer than they are.
+func (c *Collector) findReaders(ctx context.Context, inode uint64) (oldestViewTimestamp int64, snapshots *wire.SnapshotTimestamps, err error) {
+	results, err := c.kv.Read(ctx,
+		kvclient.ScanKeys(inode, schema.ViewLeasePrefix(), wire.GetPrefixEnd(schema.ViewLeasePrefix()), 1),
+		kvclient.ScanNamedSnapshots(inode))
+	if err != nil {
+		return 0, nil, err
+	}
+	if oldestViewTimestamp = math.MaxInt64; len(results[0].Rows) > 0 {
+		oldestViewTimestamp, err = c.findOldestView(ctx, inode)
+	}
+	return oldestViewTimestamp, results[1].NamedSnapshots, err
 }
 
 // findOldestView returns the lowest snapshot timestamp of the inode's view leases, or math.MaxInt64.

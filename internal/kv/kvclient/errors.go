@@ -23,6 +23,10 @@ var (
 	ErrReadOnly = rpc.ErrAccessDenied
 	// ErrSnapshotExpired reports a read at a timestamp that no hold covers.
 	ErrSnapshotExpired = errors.New("snapshot has expired")
+	// ErrNamedSnapshotDeleted reports a read at a named snapshot that its range does not list.
+	ErrNamedSnapshotDeleted = errors.New("snapshot was deleted")
+	// ErrNamedSnapshotDamaged reports a read at a named snapshot, in a range whose recovery may have lost its versions.
+	ErrNamedSnapshotDamaged = errors.New("snapshot is damaged")
 	// ErrBytesMissing reports that the leader has no payload for part of a ReadBytes call.
 	ErrBytesMissing = errors.New("bytes are missing")
 )
@@ -39,10 +43,12 @@ func (e *ConditionError) Error() string {
 
 // finalErrors maps the codes that a retry cannot change.
 var finalErrors = map[wire.RangeError_Code]error{
-	wire.RangeError_INVALID_REQUEST:  ErrInvalidRequest,
-	wire.RangeError_SNAPSHOT_EXPIRED: ErrSnapshotExpired,
-	wire.RangeError_BYTES_MISSING:    ErrBytesMissing,
-	wire.RangeError_NO_SPACE:         ErrNoSpace,
+	wire.RangeError_INVALID_REQUEST:        ErrInvalidRequest,
+	wire.RangeError_SNAPSHOT_EXPIRED:       ErrSnapshotExpired,
+	wire.RangeError_NAMED_SNAPSHOT_DELETED: ErrNamedSnapshotDeleted,
+	wire.RangeError_NAMED_SNAPSHOT_DAMAGED: ErrNamedSnapshotDamaged,
+	wire.RangeError_BYTES_MISSING:          ErrBytesMissing,
+	wire.RangeError_NO_SPACE:               ErrNoSpace,
 }
 
 // getOutcomeError returns nil for a committed outcome.

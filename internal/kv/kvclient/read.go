@@ -65,10 +65,11 @@ func (c *Client) HasKeyFilter(group uint64, key []byte) bool {
 
 // readBatch is the state of one call. Its methods take indexes into reads, sorted by group.
 type readBatch struct {
-	client    *Client
-	timestamp int64
-	reads     []*wire.Read
-	results   []*wire.ReadResult
+	client          *Client
+	timestamp       int64
+	isNamedSnapshot bool
+	reads           []*wire.Read
+	results         []*wire.ReadResult
 	// cacheEntries is nil unless the call uses leases.
 	cacheEntries []*cacheEntry
 	// held has an element for each group whose delegation the client holds.
@@ -139,7 +140,7 @@ func (b *readBatch) readRanges(ctx context.Context, indexes []int) error {
 }
 
 func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
-	request := &wire.ReadRequest{Timestamp: b.timestamp, Reads: make([]*wire.Read, len(indexes))}
+	request := &wire.ReadRequest{Timestamp: b.timestamp, IsNamedSnapshot: b.isNamedSnapshot, Reads: make([]*wire.Read, len(indexes))}
 	for position, index := range indexes {
 		request.Reads[position] = b.reads[index]
 		if delegation := b.held[b.reads[index].Group].delegation; delegation != nil {

@@ -33,6 +33,8 @@ var errorCodes = []struct {
 	{errInvalidRequest, wire.RangeError_INVALID_REQUEST},
 	{machine.ErrPayloadRefused, wire.RangeError_INVALID_REQUEST},
 	{machine.ErrNotHeld, wire.RangeError_SNAPSHOT_EXPIRED},
+	{machine.ErrNamedSnapshotDeleted, wire.RangeError_NAMED_SNAPSHOT_DELETED},
+	{machine.ErrNamedSnapshotDamaged, wire.RangeError_NAMED_SNAPSHOT_DAMAGED},
 	{errStateLost, wire.RangeError_STATE_LOST},
 	{errBytesMissing, wire.RangeError_BYTES_MISSING},
 	{payload.ErrNoSpace, wire.RangeError_NO_SPACE},

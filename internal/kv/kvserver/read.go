@@ -62,7 +62,7 @@ func (r *rangeServer) readStoredKeys(ctx context.Context, request *wire.ReadRequ
 	}
 	for reservedBytes := unreservedResponseBytes; ; {
 		builder := resultBuilder{ctx: ctx, reservedBytes: reservedBytes}
-		timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp, delegated: delegated}, func(reader *mvcc.Reader) {
+		timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp, isNamed: request.IsNamedSnapshot, delegated: delegated}, func(reader *mvcc.Reader) {
 			for index := 0; index < len(spans) && builder.byteCount <= maxResponseBytes && builder.reserveMemory(); index++ {
 				results[index] = builder.buildResult(reader, request.Reads[index], spans[index], leaseDurations[index])
 			}
@@ -77,7 +77,7 @@ func (r *rangeServer) readStoredKeys(ctx context.Context, request *wire.ReadRequ
 			for _, result := range results {
 				result.Timestamp, result.RecoveryNumber = timestamp, r.replica.GetDescriptor().GetRecoveryNumber()
 			}
-			return results, nil
+			return results, r.addSnapshotTimestamps(request.Reads, results)
 		}
 		clear(results)
 		reservedBytes = 2 * builder.byteCount

@@ -51,8 +51,9 @@ func (r *rangeServer) estimateCopies(descriptor *wire.RangeDescriptor, transacti
 	}
 	// The ID and the groups of a hold never change.
 	var holds []*wire.Hold
+	var hasNamedSnapshots bool
 	if err := r.replica.View(func(*wire.RangeDescriptor) error {
-		holds = slices.Clone(r.GetState().Holds)
+		holds, hasNamedSnapshots = slices.Clone(r.GetState().Holds), len(r.GetState().NamedSnapshots.GetSnapshots()) > 0
 		return nil
 	}); err != nil {
 		return copies, err
@@ -63,6 +64,9 @@ func (r *rangeServer) estimateCopies(descriptor *wire.RangeDescriptor, transacti
 			continue
 		}
 		size, historyBytes := reader.EstimateCopySize(operation), int64(0)
+		if hasNamedSnapshots {
+			historyBytes = size.SupersededBytes // These copies are paced, but end no snapshot.
+		}
 		for _, hold := range holds {
 			if operation.Group < hold.FirstGroup || operation.Group > hold.LastGroup {
 				continue

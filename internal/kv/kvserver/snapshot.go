@@ -23,6 +23,8 @@ type snapshotRequest struct {
 	spans []mvcc.Span
 	// timestamp is 0 for the latest state.
 	timestamp int64
+	// isNamed requires a named snapshot at timestamp, instead of a hold.
+	isNamed bool
 	// acceptsStale lets any replica answer without confirming leadership.
 	acceptsStale bool
 	// delegated is nil if every delegation of a header in spans must be revoked.
@@ -86,7 +88,7 @@ func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotReque
 
 // checkSpans runs under the replica's read lock.
 func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snapshotRequest) (*machine.Lock, error) {
-	if request.timestamp > r.GetState().Timestamp {
+	if request.timestamp > r.GetState().Timestamp && !request.isNamed {
 		return nil, errReplicaBehind
 	}
 	for index := range request.spans {
@@ -95,7 +97,11 @@ func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snaps
 			return nil, machine.ErrOutOfBounds
 		}
 		span.LastGroup = min(span.LastGroup, descriptor.LastGroup)
-		if request.timestamp != 0 {
+		if request.isNamed {
+			if err := r.CheckNamedSnapshot(request.timestamp); err != nil {
+				return nil, fmt.Errorf("group %#x: %w", span.FirstGroup, err)
+			}
+		} else if request.timestamp != 0 {
 			lastGroup, isHeld := r.FindHeldGroups(span.FirstGroup, request.timestamp)
 			if !isHeld {
 				return nil, fmt.Errorf("group %#x at timestamp %d: %w", span.FirstGroup, request.timestamp, machine.ErrNotHeld)

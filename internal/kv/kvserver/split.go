@@ -88,15 +88,15 @@ func (r *rangeServer) measureAndSplit(ctx context.Context) error {
 	}
 	finder := splitFinder{totalBytes: state.SizeBytes}
 	reader := mvcc.NewReader(snapshot, 0)
-	for row := range reader.Scan(mvcc.Span{FirstGroup: descriptor.FirstGroup, LastGroup: descriptor.LastGroup}) {
-		finder.addRow(row.Group, mvcc.GetRowSize(row.Key, row.Value))
-	}
+	historyBytes := measureRows(reader, descriptor, finder.addRow)
 	if err := errors.Join(reader.Err(), snapshot.Close()); err != nil {
 		return err
 	}
 	switch {
 	case state.IsSizeEstimated:
-		correction := &wire.CorrectSizeCommand{Generation: descriptor.Generation, DifferenceBytes: finder.scannedBytes - state.SizeBytes}
+		correction := &wire.CorrectSizeCommand{
+			Generation: descriptor.Generation, DifferenceBytes: finder.scannedBytes - state.SizeBytes, HistoryDifferenceBytes: historyBytes - state.HistoryBytes,
+		}
 		_, err = r.proposeCommand(ctx, &wire.Command{Group: descriptor.FirstGroup, Body: &wire.Command_CorrectSize{CorrectSize: correction}})
 		return err
 	case finder.splitGroup == 0:

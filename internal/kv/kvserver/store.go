@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/kv/payloadserver"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/recordlog"
@@ -73,6 +74,7 @@ type Store struct {
 	getClusterSpace   func() *wire.SpaceResponse
 	checkServing      func() error
 	clock             *nodeClock
+	barriers          barrierGate
 	attempts          attemptSet
 	leases            *readlease.Table
 	logs              *recordlog.Store
@@ -139,6 +141,8 @@ func Open(config Config) (*Store, error) {
 	rpc.Handle(config.Replication.Server, kvclient.MethodExecuteBulk, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kvclient.MethodWatch, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kvclient.MethodPollRecalls, s.handleRecallPoll)
+	rpc.Handle(config.Replication.Server, namedsnapshot.MethodRunStep, s.handleSnapshotStep)
+	rpc.Handle(config.Replication.Server, namedsnapshot.MethodControlBarrier, s.handleBarrier)
 	s.payloadServer.Start(s.host, config.Replication.Server)
 	s.startTask(s.runSweeps)
 	s.serveLogs(config.Replication.Server)

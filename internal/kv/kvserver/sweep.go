@@ -33,9 +33,14 @@ type maintenanceState struct {
 	floorCandidate clockSample
 	// unsplittableBytes is the size at which the range last proved to be a single group.
 	unsplittableBytes int64
+	// releaseTimestamp is the wire.RangeSnapshots.ReleaseTimestamp of the last complete release.
+	releaseTimestamp int64
 	// The range has had lastGroup as its bound since boundsTime, as far as this replica has led it.
 	lastGroup  uint64
 	boundsTime time.Time
+
+	// retainedSizes has its own mutex.
+	retainedSizes retainedSizeCache
 
 	mutex sync.Mutex
 	// resolvedAttempts are the commit records that the next sweep deletes.
@@ -108,7 +113,7 @@ func (r *rangeServer) startSweep(limits sweepLimits, slots *semaphore.Weighted) 
 	}
 	var tasks []sweepTask
 	err := r.replica.View(func(descriptor *wire.RangeDescriptor) error {
-		tasks = append(r.planRecovery(descriptor.FirstGroup, limits), r.planCollection(descriptor.FirstGroup, mayExpire), r.planSplit(descriptor, limits))
+		tasks = append(r.planRecovery(descriptor.FirstGroup, limits), r.planCollection(descriptor, mayExpire), r.planRelease(descriptor), r.planSplit(descriptor, limits))
 		return nil
 	})
 	if tasks = slices.DeleteFunc(tasks, func(task sweepTask) bool { return task == nil }); err != nil || len(tasks) == 0 {
@@ -163,7 +168,7 @@ func (r *rangeServer) planRecovery(firstGroup uint64, limits sweepLimits) []swee
 }
 
 // planCollection returns the task that deletes old outcomes and versions, or nil if none is due.
-func (r *rangeServer) planCollection(firstGroup uint64, mayExpire bool) sweepTask {
+func (r *rangeServer) planCollection(descriptor *wire.RangeDescriptor, mayExpire bool) sweepTask {
 	now, candidate := r.store.clock.source.ReadMonotonic(), r.maintenance.floorCandidate
 	if r.GetState().GarbageTimestamp == 0 || candidate.timestamp != 0 && (!mayExpire || now-candidate.time < wire.OutcomeRetention) {
 		return nil
@@ -172,12 +177,16 @@ func (r *rangeServer) planCollection(firstGroup uint64, mayExpire bool) sweepTas
 	if candidate.timestamp == 0 {
 		return nil
 	}
-	return func(ctx context.Context) error {
+	state := r.GetState().CloneVT()
+	return func(ctx context.Context) (err error) {
 		for collect := (&wire.CollectCommand{Floor: candidate.timestamp}); ; {
+			if collect.ResumeKey, err = skipSnapshotVersions(r.store.engine, descriptor, state, collect.ResumeKey); err != nil {
+				return err
+			}
 			if err := r.store.paceTransactions(ctx, r.replica.GetDescriptor(), collectionTransactionCount); err != nil {
 				return err
 			}
-			result, err := r.proposeCommand(ctx, &wire.Command{Group: firstGroup, Body: &wire.Command_Collect{Collect: collect}})
+			result, err := r.proposeCommand(ctx, &wire.Command{Group: descriptor.FirstGroup, Body: &wire.Command_Collect{Collect: collect}})
 			if err != nil || result.ResumeKey == nil {
 				return err
 			}

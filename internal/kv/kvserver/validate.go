@@ -165,6 +165,12 @@ func validateReads(request *wire.ReadRequest) error {
 		return fmt.Errorf("the request has %d reads and %d held delegations, and the limit is %d", len(request.Reads), len(request.HeldDelegationIds), wire.MaxReadCount)
 	}
 	for index, read := range request.Reads {
+		if request.IsNamedSnapshot && (request.Timestamp == 0 || wire.GetSpace(read.Group) != wire.SpaceMetadata) {
+			return fmt.Errorf("read %d: group %#x at timestamp %d is in no named snapshot", index, read.Group, request.Timestamp)
+		}
+		if request.IsNamedSnapshot && (read.GetKeyHashScan() != nil || read.GetSubscribe() != nil) {
+			return fmt.Errorf("read %d: a key hash scan or a subscription cannot use a named snapshot", index)
+		}
 		if offset := read.GetExtentScan().GetOffset(); offset < 0 {
 			return fmt.Errorf("read %d: offset %d is negative", index, offset)
 		}

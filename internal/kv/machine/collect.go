@@ -18,8 +18,13 @@ func (e *evaluation) noteGarbage(timestamp int64) {
 	e.state.GarbageTimestamp = max(e.state.GarbageTimestamp, timestamp)
 }
 
-// applyCollect continues a pass over the superseded versions and the outcomes.
-// Both tables hold only transient rows, so a pass costs no more than their writes did.
+func (e *evaluation) noteHistoryGarbage() {
+	e.state.HistoryGarbageTimestamp = e.state.Timestamp
+	e.noteGarbage(e.state.Timestamp)
+}
+
+// applyCollect continues a pass over the superseded versions and the outcomes. The leader's resume keys skip the
+// versions of named snapshots. All other rows are transient, so a pass costs no more than their writes did.
 func (e *evaluation) applyCollect(collect *wire.CollectCommand) *Result {
 	e.state.Floor = max(e.state.Floor, collect.Floor)
 	rowCount := 0
@@ -32,8 +37,9 @@ func (e *evaluation) applyCollect(collect *wire.CollectCommand) *Result {
 			if rowCount++; rowCount > collectRowLimit {
 				return &Result{ResumeKey: bytes.Clone(engineKey)}
 			}
-			if table == engine.TableHistory && e.isVersionCollectable(engineKey) ||
-				table == engine.TableRecord && e.isOutcomeCollectable(engineKey, encoded) {
+			if table == engine.TableHistory {
+				e.collectVersion(engineKey, e.writer.DecodeSupersededVersion(engineKey, encoded))
+			} else if e.isOutcomeCollectable(engineKey, encoded) {
 				e.writer.DeleteEngineRow(engineKey)
 			}
 		}
@@ -43,16 +49,22 @@ func (e *evaluation) applyCollect(collect *wire.CollectCommand) *Result {
 	if e.state.GarbageTimestamp < collect.Floor {
 		e.state.GarbageTimestamp = 0
 	}
+	if e.state.HistoryGarbageTimestamp < collect.Floor {
+		e.state.HistoryGarbageTimestamp = 0
+	}
 	return &Result{}
 }
 
-func (e *evaluation) isVersionCollectable(engineKey []byte) bool {
-	group, _, supersededTimestamp := mvcc.DecodeHistoryKey(engineKey)
-	_, isHeld := e.FindHeldGroups(group, supersededTimestamp-1)
-	if isHeld {
-		e.noteGarbage(e.state.Timestamp)
+func (e *evaluation) collectVersion(engineKey []byte, version mvcc.SupersededVersion) {
+	if e.state.NamedSnapshots.HasSnapshotWithin(version.Timestamp, version.SupersededTimestamp) {
+		return // The deletion of that snapshot starts another pass.
 	}
-	return !isHeld
+	if _, isHeld := e.FindHeldGroups(version.Group, version.SupersededTimestamp-1); isHeld {
+		e.noteHistoryGarbage()
+		return
+	}
+	e.writer.DeleteEngineRow(engineKey)
+	e.ObserveHistory(-version.SizeBytes)
 }
 
 // isOutcomeCollectable requires that the floor refuses the request, and also that

@@ -21,7 +21,7 @@
 //   - Write delegations (also storage.TableLock). A command that conflicts with one
 //     has no effect. The ID of a delegation gets an outcome when it ends.
 //   - The keys of delegations' logs (also storage.TableLock). See package recordlog.
-//   - Holds, in wire.RangeState, which keep superseded versions.
+//   - Holds and named snapshots, in wire.RangeState, which keep superseded versions.
 //
 // Every row belongs to a group, and both halves of a split start from the same
 // wire.RangeState, so they inherit every fence.

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -30,7 +31,7 @@ func (e *evaluation) applyHold(request *wire.HoldRequest) *Result {
 		hold.RenewalTimestamp, hold.ReadTimestamp = e.state.Timestamp, max(hold.ReadTimestamp, request.ReadTimestamp)
 	case request.Action == wire.HoldRequest_RENEW:
 		return &Result{Err: ErrNotHeld}
-	case len(e.state.Holds) == maxHoldCount || request.ReaderId != 0 && !e.mayReaderHold(request.ReaderId):
+	case len(e.state.Holds) >= maxHoldCount || request.ReaderId != 0 && !e.mayReaderHold(request.ReaderId):
 		return &Result{Err: ErrTooManyHolds}
 	default:
 		e.state.Holds = append(e.state.Holds, &wire.Hold{
@@ -64,9 +65,9 @@ func (m *Machine) IsHeld(group uint64) bool {
 	return isHeld
 }
 
-// maySnapshotObserve reports whether a holder may read at a timestamp that includes the commit of lock.
+// maySnapshotObserve reports whether a holder or a named snapshot may read at a timestamp that includes the commit of lock.
 func (m *Machine) maySnapshotObserve(lock *Lock) bool {
-	return slices.ContainsFunc(m.state.Holds, func(hold *wire.Hold) bool {
+	return m.state.NamedSnapshots.HasSnapshotWithin(lock.Timestamp, math.MaxInt64) || slices.ContainsFunc(m.state.Holds, func(hold *wire.Hold) bool {
 		return hold.FirstGroup <= lock.Group && lock.Group <= hold.LastGroup && (hold.ReadTimestamp == 0 || lock.Timestamp <= hold.ReadTimestamp)
 	})
 }

@@ -33,12 +33,14 @@ type Result struct {
 	SharedOutcomes []*wire.Outcome
 	// ResumeKey continues a collection pass. It is nil when the pass is complete.
 	ResumeKey []byte
-	// LastGroup is the upper bound of the range that applied a hold command.
+	// LastGroup is the upper bound of the range that applied the command of a hold or a named snapshot.
 	LastGroup uint64
 	// Log is the log that a command has opened or found open.
 	Log *wire.LogDescriptor
 	// Continuations holds the work that the command has left. Each resolution of one does a further step.
 	Continuations []*wire.LockRow
+	// ProposerIDs answers the persistence of a named snapshot, with the proposers since its acquisition.
+	ProposerIDs []uint64
 }
 
 // Machine is the state machine of one replica.
@@ -127,7 +129,7 @@ func (m *Machine) EncodeState() []byte {
 // halves would stall the range, so their sizes start as estimates.
 func (m *Machine) EncodeSplitState() []byte {
 	state := m.state.CloneVT()
-	state.SizeBytes, state.IsSizeEstimated = state.SizeBytes/2, true
+	state.SizeBytes, state.HistoryBytes, state.IsSizeEstimated = state.SizeBytes/2, state.HistoryBytes/2, true
 	return encodeState(state)
 }
 
@@ -172,11 +174,14 @@ func (e *evaluation) evaluateCommand(command *wire.Command) *Result {
 		return e.applyHold(body.Hold)
 	case *wire.Command_LogKey:
 		return e.applyLogKey(body.LogKey)
+	case *wire.Command_NamedSnapshot:
+		return e.applyNamedSnapshot(body.NamedSnapshot)
 	case *wire.Command_Collect:
 		return e.applyCollect(body.Collect)
 	case *wire.Command_CorrectSize:
 		if e.state.IsSizeEstimated && body.CorrectSize.Generation == e.descriptor.Generation {
 			e.state.SizeBytes += body.CorrectSize.DifferenceBytes
+			e.state.HistoryBytes += body.CorrectSize.HistoryDifferenceBytes
 			e.state.IsSizeEstimated = false
 		}
 		return &Result{}
@@ -186,11 +191,22 @@ func (e *evaluation) evaluateCommand(command *wire.Command) *Result {
 	}
 }
 
+// NeedsVersion implements mvcc.Observer.
+func (e *evaluation) NeedsVersion(group uint64, timestamp, supersededTimestamp int64) bool {
+	return e.IsHeld(group) || e.state.NamedSnapshots.HasSnapshotWithin(timestamp, supersededTimestamp)
+}
+
+// ObserveHistory implements mvcc.Observer.
+func (e *evaluation) ObserveHistory(sizeDifference int64) {
+	e.state.SizeBytes += sizeDifference
+	e.state.HistoryBytes += sizeDifference
+}
+
 // ObserveWrite implements mvcc.Observer.
 func (e *evaluation) ObserveWrite(group uint64, key []byte, sizeDifference int64) {
 	e.state.SizeBytes += sizeDifference
 	if e.IsHeld(group) {
-		e.noteGarbage(e.state.Timestamp)
+		e.noteHistoryGarbage()
 	}
 	e.watches.notifyKey(group, key)
 }

@@ -6,7 +6,8 @@
 // group, a write first copies the version that it supersedes to
 // storage.TableHistory, under the key and the write's own timestamp. The version
 // at T is then the first one that was superseded after T, or else the current
-// one. If that version is newer than T, the key did not exist at T.
+// one. If that version is newer than T, the key did not exist at T. A named snapshot
+// needs only the version that was current at its timestamp, and the same rule finds it.
 //
 // The rejected alternative keeps every version for a fixed time. It doubles the
 // engine writes of a hot key for readers that almost never come, and a slow

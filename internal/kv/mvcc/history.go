@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
@@ -28,4 +29,19 @@ func DecodeHistoryKey(engineKey []byte) (group uint64, key []byte, supersededTim
 	timestampIndex := len(suffix) - timestampLength
 	key = bytes.ReplaceAll(suffix[:timestampIndex-len(keyTerminator)], escapedZeroByte, zeroByte)
 	return group, key, int64(binary.BigEndian.Uint64(suffix[timestampIndex:]))
+}
+
+// SupersededVersion describes a row of storage.TableHistory, whose value was current in [Timestamp, SupersededTimestamp).
+type SupersededVersion struct {
+	Group                          uint64
+	Timestamp, SupersededTimestamp int64
+	// SizeBytes is what the row counts toward the size of its range.
+	SizeBytes int64
+}
+
+// DecodeSupersededVersion takes a row of storage.TableHistory.
+func (r *Reader) DecodeSupersededVersion(engineKey, encoded []byte) SupersededVersion {
+	group, _, supersededTimestamp := DecodeHistoryKey(engineKey)
+	value := r.decodeValueWith((*wire.Value).UnmarshalVTUnsafe, encoded)
+	return SupersededVersion{Group: group, Timestamp: value.Timestamp, SupersededTimestamp: supersededTimestamp, SizeBytes: int64(len(engineKey) + len(encoded))}
 }

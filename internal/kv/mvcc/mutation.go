@@ -60,7 +60,7 @@ func (w *Writer) mutateKey(operation *wire.Operation, previous *wire.Value, prog
 	value := copyValue(previous)
 	switch mutation := operation.Mutation.(type) {
 	case *wire.Operation_Put:
-		value.Data, value.Fields, value.Payload = mutation.Put.Data, mutation.Put.Fields, mutation.Put.Payload
+		value.Data, value.Fields, value.Payload, value.Retention = mutation.Put.Data, mutation.Put.Fields, mutation.Put.Payload, mutation.Put.Retention
 	case *wire.Operation_Delete:
 		w.writeVersion(group, key, previous, nil)
 		return nil, nil
@@ -93,6 +93,7 @@ func copyValue(value *wire.Value) *wire.Value {
 		Data:      value.GetData(),
 		Fields:    slices.Clone(value.GetFields()),
 		Payload:   value.GetPayload(),
+		Retention: value.GetRetention(),
 	}
 }
 

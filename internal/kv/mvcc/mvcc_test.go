@@ -38,7 +38,11 @@ func newTestStore(t *testing.T) *testStore {
 	return &testStore{t: t, engine: db, holders: map[string]wire.PayloadID{}}
 }
 
-func (s *testStore) IsHeld(uint64) bool { return true }
+func (s *testStore) NeedsVersion(uint64, int64, int64) bool { return true }
+
+func (s *testStore) ObserveHistory(int64) {}
+
+func (s *testStore) ObserveRetention(*wire.Retention) {}
 
 func (s *testStore) ObserveWrite(_ uint64, _ []byte, sizeDifference int64) {
 	s.sizeBytes += sizeDifference

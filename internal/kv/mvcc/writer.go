@@ -13,8 +13,12 @@ type ReferenceCounter interface {
 
 // Observer connects a Writer to the range that it writes.
 type Observer interface {
-	// IsHeld reports whether superseded versions of group must be kept.
-	IsHeld(group uint64) bool
+	// NeedsVersion reports whether a snapshot may read a version of group that was current in [timestamp, supersededTimestamp).
+	NeedsVersion(group uint64, timestamp, supersededTimestamp int64) bool
+	// ObserveHistory reports by how much the size of the superseded versions changed.
+	ObserveHistory(sizeDifference int64)
+	// ObserveRetention reports a new row of the retained index, or with nil, a deleted one.
+	ObserveRetention(retention *wire.Retention)
 	// ObserveWrite reports that key has a new version, and by how much the size of the range changed.
 	ObserveWrite(group uint64, key []byte, sizeDifference int64)
 }
@@ -70,8 +74,10 @@ func (w *Writer) writeVersion(group uint64, key []byte, previous, value *wire.Va
 	if previous == nil && value == nil {
 		return
 	}
-	if previous != nil && previous.Timestamp < w.Timestamp && w.observer.IsHeld(group) {
-		w.SetEngineRow(encodeHistoryKey(group, key, w.Timestamp), previous)
+	if previous != nil && previous.Timestamp < w.Timestamp && w.observer.NeedsVersion(group, previous.Timestamp, w.Timestamp) {
+		engineKey := encodeHistoryKey(group, key, w.Timestamp)
+		w.SetEngineRow(engineKey, previous)
+		w.observer.ObserveHistory(int64(len(engineKey) + previous.SizeVT()))
 	}
 	if value != nil {
 		value.Timestamp = w.Timestamp
@@ -95,6 +101,7 @@ func (w *Writer) writeRow(group uint64, key []byte, previous, value *wire.Value)
 	} else if previous.GetIsMarked() && !value.GetIsMarked() {
 		w.DeleteEngineRow(engine.EncodeKey(engine.TableMark, group, key))
 	}
+	w.updateRetainedIndex(group, key, previous, value)
 	w.observer.ObserveWrite(group, key, GetRowSize(key, value)-GetRowSize(key, previous))
 }
 

@@ -38,6 +38,8 @@ func (s *Server) PrepareRecovery(descriptor *wire.RangeDescriptor, lacksRows boo
 			err = errors.Join(batch.Delete(markKey), raftlog.WriteMessage(batch, engineKey, value))
 		case value.IsMarked:
 			err = batch.Set(markKey, nil)
+		case value.Retention != nil:
+			err = raftlog.WriteMessage(batch, engine.EncodeKey(engine.TableRetained, group, key), &wire.Value{Retention: value.Retention})
 		}
 		if lacksRows && value.Payload != nil {
 			err = errors.Join(err, raftlog.WriteMessage(batch, holder, value.Payload), s.AddKey(batch, descriptor, holder, value.Payload, arrivalTimeout))

@@ -43,6 +43,7 @@ type Command struct {
 	//	*Command_Collect
 	//	*Command_CorrectSize
 	//	*Command_LogKey
+	//	*Command_NamedSnapshot
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// cost_limit, if not 0, bounds the bytes and rows that the mutations write. A Continuation runs the others.
 	// It is in the log so that all replicas use the same value, whichever version applies the entry.
@@ -201,6 +202,15 @@ func (x *Command) GetLogKey() *LogKeyRequest {
 	return nil
 }
 
+func (x *Command) GetNamedSnapshot() *NamedSnapshotCommand {
+	if x != nil {
+		if x, ok := x.Body.(*Command_NamedSnapshot); ok {
+			return x.NamedSnapshot
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCostLimit() uint32 {
 	if x != nil {
 		return x.CostLimit
@@ -260,6 +270,10 @@ type Command_LogKey struct {
 	LogKey *LogKeyRequest `protobuf:"bytes,50,opt,name=log_key,json=logKey,proto3,oneof"`
 }
 
+type Command_NamedSnapshot struct {
+	NamedSnapshot *NamedSnapshotCommand `protobuf:"bytes,80,opt,name=named_snapshot,json=namedSnapshot,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -279,6 +293,8 @@ func (*Command_Collect) isCommand_Body() {}
 func (*Command_CorrectSize) isCommand_Body() {}
 
 func (*Command_LogKey) isCommand_Body() {}
+
+func (*Command_NamedSnapshot) isCommand_Body() {}
 
 // CommitCommand decides a transaction at its anchor.
 type CommitCommand struct {
@@ -532,11 +548,12 @@ func (x *CollectCommand) GetResumeKey() []byte {
 
 // CorrectSizeCommand replaces the estimate that a split left in RangeState.size_bytes.
 type CorrectSizeCommand struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Generation      uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	DifferenceBytes int64                  `protobuf:"zigzag64,2,opt,name=difference_bytes,json=differenceBytes,proto3" json:"difference_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Generation             uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	DifferenceBytes        int64                  `protobuf:"zigzag64,2,opt,name=difference_bytes,json=differenceBytes,proto3" json:"difference_bytes,omitempty"`
+	HistoryDifferenceBytes int64                  `protobuf:"zigzag64,3,opt,name=history_difference_bytes,json=historyDifferenceBytes,proto3" json:"history_difference_bytes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CorrectSizeCommand) Reset() {
@@ -583,6 +600,13 @@ func (x *CorrectSizeCommand) GetDifferenceBytes() int64 {
 	return 0
 }
 
+func (x *CorrectSizeCommand) GetHistoryDifferenceBytes() int64 {
+	if x != nil {
+		return x.HistoryDifferenceBytes
+	}
+	return 0
+}
+
 // RangeState is the replicated state of a range, apart from its rows.
 type RangeState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -590,7 +614,7 @@ type RangeState struct {
 	Timestamp int64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// A request that is older than floor and has no stored outcome is refused.
 	Floor int64 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
-	// garbage_timestamp is at least that of every outcome and superseded version, or 0 if none exists.
+	// garbage_timestamp is at least that of every outcome and superseded version that awaits collection, or 0 if none does.
 	GarbageTimestamp int64   `protobuf:"varint,3,opt,name=garbage_timestamp,json=garbageTimestamp,proto3" json:"garbage_timestamp,omitempty"`
 	SizeBytes        int64   `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	IsSizeEstimated  bool    `protobuf:"varint,5,opt,name=is_size_estimated,json=isSizeEstimated,proto3" json:"is_size_estimated,omitempty"`
@@ -598,9 +622,14 @@ type RangeState struct {
 	// timestamp_offset is the highest one of any command.
 	TimestampOffset int64 `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
 	// proposers holds the most recent ones, in order of sequence.
-	Proposers     []*Proposer `protobuf:"bytes,60,rep,name=proposers,proto3" json:"proposers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proposers      []*Proposer     `protobuf:"bytes,60,rep,name=proposers,proto3" json:"proposers,omitempty"`
+	NamedSnapshots *RangeSnapshots `protobuf:"bytes,7,opt,name=named_snapshots,json=namedSnapshots,proto3" json:"named_snapshots,omitempty"`
+	// history_bytes is the part of size_bytes that is superseded versions.
+	HistoryBytes int64 `protobuf:"varint,8,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// history_garbage_timestamp is garbage_timestamp for the superseded versions that no named snapshot needs.
+	HistoryGarbageTimestamp int64 `protobuf:"varint,9,opt,name=history_garbage_timestamp,json=historyGarbageTimestamp,proto3" json:"history_garbage_timestamp,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RangeState) Reset() {
@@ -689,6 +718,27 @@ func (x *RangeState) GetProposers() []*Proposer {
 	return nil
 }
 
+func (x *RangeState) GetNamedSnapshots() *RangeSnapshots {
+	if x != nil {
+		return x.NamedSnapshots
+	}
+	return nil
+}
+
+func (x *RangeState) GetHistoryBytes() int64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *RangeState) GetHistoryGarbageTimestamp() int64 {
+	if x != nil {
+		return x.HistoryGarbageTimestamp
+	}
+	return 0
+}
+
 // Hold makes the groups [first_group, last_group] readable at any timestamp from since_timestamp on.
 type Hold struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -700,7 +750,9 @@ type Hold struct {
 	// read_timestamp is the only timestamp at which the holder reads, or 0 until it has chosen one.
 	ReadTimestamp int64 `protobuf:"varint,6,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// reader_id is that of the HoldRequest.
-	ReaderId      uint64 `protobuf:"fixed64,70,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	ReaderId uint64 `protobuf:"fixed64,70,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// attempt_id is set if the hold precedes a named snapshot.
+	AttemptId     int64 `protobuf:"varint,80,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +832,13 @@ func (x *Hold) GetReadTimestamp() int64 {
 func (x *Hold) GetReaderId() uint64 {
 	if x != nil {
 		return x.ReaderId
+	}
+	return 0
+}
+
+func (x *Hold) GetAttemptId() int64 {
+	if x != nil {
+		return x.AttemptId
 	}
 	return 0
 }
@@ -984,7 +1043,7 @@ var File_internal_net_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xdc\x05\n" +
+	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a&internal/net/wire/named_snapshot.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xa8\x06\n" +
 	"\aCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1f\n" +
@@ -1000,7 +1059,8 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\acollect\x18\n" +
 	" \x01(\v2\x1b.nereid.wire.CollectCommandH\x00R\acollect\x12D\n" +
 	"\fcorrect_size\x18\v \x01(\v2\x1f.nereid.wire.CorrectSizeCommandH\x00R\vcorrectSize\x125\n" +
-	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12\x1d\n" +
+	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12J\n" +
+	"\x0enamed_snapshot\x18P \x01(\v2!.nereid.wire.NamedSnapshotCommandH\x00R\rnamedSnapshot\x12\x1d\n" +
 	"\n" +
 	"cost_limit\x18\f \x01(\rR\tcostLimit\x12)\n" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffsetB\x06\n" +
@@ -1027,12 +1087,13 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\x0eCollectCommand\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x03R\x05floor\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x02 \x01(\fR\tresumeKey\"_\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\"\x99\x01\n" +
 	"\x12CorrectSizeCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10difference_bytes\x18\x02 \x01(\x12R\x0fdifferenceBytes\"\xc1\x02\n" +
+	"\x10difference_bytes\x18\x02 \x01(\x12R\x0fdifferenceBytes\x128\n" +
+	"\x18history_difference_bytes\x18\x03 \x01(\x12R\x16historyDifferenceBytes\"\xe8\x03\n" +
 	"\n" +
 	"RangeState\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
@@ -1043,7 +1104,10 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\x11is_size_estimated\x18\x05 \x01(\bR\x0fisSizeEstimated\x12'\n" +
 	"\x05holds\x18\x06 \x03(\v2\x11.nereid.wire.HoldR\x05holds\x12)\n" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x123\n" +
-	"\tproposers\x18< \x03(\v2\x15.nereid.wire.ProposerR\tproposers\"\xf9\x01\n" +
+	"\tproposers\x18< \x03(\v2\x15.nereid.wire.ProposerR\tproposers\x12D\n" +
+	"\x0fnamed_snapshots\x18\a \x01(\v2\x1b.nereid.wire.RangeSnapshotsR\x0enamedSnapshots\x12#\n" +
+	"\rhistory_bytes\x18\b \x01(\x03R\fhistoryBytes\x12:\n" +
+	"\x19history_garbage_timestamp\x18\t \x01(\x03R\x17historyGarbageTimestamp\"\x98\x02\n" +
 	"\x04Hold\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x06R\x06holdId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -1053,7 +1117,9 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\x0fsince_timestamp\x18\x04 \x01(\x03R\x0esinceTimestamp\x12+\n" +
 	"\x11renewal_timestamp\x18\x05 \x01(\x03R\x10renewalTimestamp\x12%\n" +
 	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\x12\x1b\n" +
-	"\treader_id\x18F \x01(\x06R\breaderId\"\x80\x03\n" +
+	"\treader_id\x18F \x01(\x06R\breaderId\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18P \x01(\x03R\tattemptId\"\x80\x03\n" +
 	"\aLockRow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x125\n" +
 	"\n" +
@@ -1090,26 +1156,28 @@ func file_internal_net_wire_command_proto_rawDescGZIP() []byte {
 
 var file_internal_net_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_command_proto_goTypes = []any{
-	(*Command)(nil),            // 0: nereid.wire.Command
-	(*CommitCommand)(nil),      // 1: nereid.wire.CommitCommand
-	(*SharedAppend)(nil),       // 2: nereid.wire.SharedAppend
-	(*ForgetCommand)(nil),      // 3: nereid.wire.ForgetCommand
-	(*CollectCommand)(nil),     // 4: nereid.wire.CollectCommand
-	(*CorrectSizeCommand)(nil), // 5: nereid.wire.CorrectSizeCommand
-	(*RangeState)(nil),         // 6: nereid.wire.RangeState
-	(*Hold)(nil),               // 7: nereid.wire.Hold
-	(*LockRow)(nil),            // 8: nereid.wire.LockRow
-	(*Continuation)(nil),       // 9: nereid.wire.Continuation
-	(*PrepareRequest)(nil),     // 10: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),     // 11: nereid.wire.ResolveRequest
-	(*RequestID)(nil),          // 12: nereid.wire.RequestID
-	(*HoldRequest)(nil),        // 13: nereid.wire.HoldRequest
-	(*LogKeyRequest)(nil),      // 14: nereid.wire.LogKeyRequest
-	(*Operation)(nil),          // 15: nereid.wire.Operation
-	(*Outcome)(nil),            // 16: nereid.wire.Outcome
-	(*Proposer)(nil),           // 17: nereid.wire.Proposer
-	(*Delegation)(nil),         // 18: nereid.wire.Delegation
-	(*LogDescriptor)(nil),      // 19: nereid.wire.LogDescriptor
+	(*Command)(nil),              // 0: nereid.wire.Command
+	(*CommitCommand)(nil),        // 1: nereid.wire.CommitCommand
+	(*SharedAppend)(nil),         // 2: nereid.wire.SharedAppend
+	(*ForgetCommand)(nil),        // 3: nereid.wire.ForgetCommand
+	(*CollectCommand)(nil),       // 4: nereid.wire.CollectCommand
+	(*CorrectSizeCommand)(nil),   // 5: nereid.wire.CorrectSizeCommand
+	(*RangeState)(nil),           // 6: nereid.wire.RangeState
+	(*Hold)(nil),                 // 7: nereid.wire.Hold
+	(*LockRow)(nil),              // 8: nereid.wire.LockRow
+	(*Continuation)(nil),         // 9: nereid.wire.Continuation
+	(*PrepareRequest)(nil),       // 10: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),       // 11: nereid.wire.ResolveRequest
+	(*RequestID)(nil),            // 12: nereid.wire.RequestID
+	(*HoldRequest)(nil),          // 13: nereid.wire.HoldRequest
+	(*LogKeyRequest)(nil),        // 14: nereid.wire.LogKeyRequest
+	(*NamedSnapshotCommand)(nil), // 15: nereid.wire.NamedSnapshotCommand
+	(*Operation)(nil),            // 16: nereid.wire.Operation
+	(*Outcome)(nil),              // 17: nereid.wire.Outcome
+	(*Proposer)(nil),             // 18: nereid.wire.Proposer
+	(*RangeSnapshots)(nil),       // 19: nereid.wire.RangeSnapshots
+	(*Delegation)(nil),           // 20: nereid.wire.Delegation
+	(*LogDescriptor)(nil),        // 21: nereid.wire.LogDescriptor
 }
 var file_internal_net_wire_command_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.Command.commit:type_name -> nereid.wire.CommitCommand
@@ -1122,25 +1190,27 @@ var file_internal_net_wire_command_proto_depIdxs = []int32{
 	4,  // 7: nereid.wire.Command.collect:type_name -> nereid.wire.CollectCommand
 	5,  // 8: nereid.wire.Command.correct_size:type_name -> nereid.wire.CorrectSizeCommand
 	14, // 9: nereid.wire.Command.log_key:type_name -> nereid.wire.LogKeyRequest
-	12, // 10: nereid.wire.CommitCommand.request_id:type_name -> nereid.wire.RequestID
-	15, // 11: nereid.wire.CommitCommand.operations:type_name -> nereid.wire.Operation
-	12, // 12: nereid.wire.CommitCommand.attempt_id:type_name -> nereid.wire.RequestID
-	16, // 13: nereid.wire.CommitCommand.failure:type_name -> nereid.wire.Outcome
-	2,  // 14: nereid.wire.CommitCommand.shared_appends:type_name -> nereid.wire.SharedAppend
-	12, // 15: nereid.wire.SharedAppend.request_id:type_name -> nereid.wire.RequestID
-	12, // 16: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
-	7,  // 17: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
-	17, // 18: nereid.wire.RangeState.proposers:type_name -> nereid.wire.Proposer
-	12, // 19: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
-	10, // 20: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
-	18, // 21: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
-	19, // 22: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
-	9,  // 23: nereid.wire.LockRow.continuation:type_name -> nereid.wire.Continuation
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 10: nereid.wire.Command.named_snapshot:type_name -> nereid.wire.NamedSnapshotCommand
+	12, // 11: nereid.wire.CommitCommand.request_id:type_name -> nereid.wire.RequestID
+	16, // 12: nereid.wire.CommitCommand.operations:type_name -> nereid.wire.Operation
+	12, // 13: nereid.wire.CommitCommand.attempt_id:type_name -> nereid.wire.RequestID
+	17, // 14: nereid.wire.CommitCommand.failure:type_name -> nereid.wire.Outcome
+	2,  // 15: nereid.wire.CommitCommand.shared_appends:type_name -> nereid.wire.SharedAppend
+	12, // 16: nereid.wire.SharedAppend.request_id:type_name -> nereid.wire.RequestID
+	12, // 17: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
+	7,  // 18: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
+	18, // 19: nereid.wire.RangeState.proposers:type_name -> nereid.wire.Proposer
+	19, // 20: nereid.wire.RangeState.named_snapshots:type_name -> nereid.wire.RangeSnapshots
+	12, // 21: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
+	10, // 22: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
+	20, // 23: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
+	21, // 24: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
+	9,  // 25: nereid.wire.LockRow.continuation:type_name -> nereid.wire.Continuation
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_command_proto_init() }
@@ -1149,6 +1219,7 @@ func file_internal_net_wire_command_proto_init() {
 		return
 	}
 	file_internal_net_wire_log_proto_init()
+	file_internal_net_wire_named_snapshot_proto_init()
 	file_internal_net_wire_request_proto_init()
 	file_internal_net_wire_transaction_proto_init()
 	file_internal_net_wire_command_proto_msgTypes[0].OneofWrappers = []any{
@@ -1162,6 +1233,7 @@ func file_internal_net_wire_command_proto_init() {
 		(*Command_Collect)(nil),
 		(*Command_CorrectSize)(nil),
 		(*Command_LogKey)(nil),
+		(*Command_NamedSnapshot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

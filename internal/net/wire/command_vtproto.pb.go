@@ -134,6 +134,15 @@ func (m *Command_LogKey) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_NamedSnapshot) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_NamedSnapshot)(nil)
+	}
+	r := new(Command_NamedSnapshot)
+	r.NamedSnapshot = m.NamedSnapshot.CloneVT()
+	return r
+}
+
 func (m *CommitCommand) CloneVT() *CommitCommand {
 	if m == nil {
 		return (*CommitCommand)(nil)
@@ -247,6 +256,7 @@ func (m *CorrectSizeCommand) CloneVT() *CorrectSizeCommand {
 	r := new(CorrectSizeCommand)
 	r.Generation = m.Generation
 	r.DifferenceBytes = m.DifferenceBytes
+	r.HistoryDifferenceBytes = m.HistoryDifferenceBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -269,6 +279,9 @@ func (m *RangeState) CloneVT() *RangeState {
 	r.SizeBytes = m.SizeBytes
 	r.IsSizeEstimated = m.IsSizeEstimated
 	r.TimestampOffset = m.TimestampOffset
+	r.NamedSnapshots = m.NamedSnapshots.CloneVT()
+	r.HistoryBytes = m.HistoryBytes
+	r.HistoryGarbageTimestamp = m.HistoryGarbageTimestamp
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([]*Hold, len(rhs))
 		for k, v := range rhs {
@@ -306,6 +319,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.RenewalTimestamp = m.RenewalTimestamp
 	r.ReadTimestamp = m.ReadTimestamp
 	r.ReaderId = m.ReaderId
+	r.AttemptId = m.AttemptId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -636,6 +650,27 @@ func (m *Command_LogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_NamedSnapshot) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_NamedSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.NamedSnapshot != nil {
+		size, err := m.NamedSnapshot.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *CommitCommand) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -920,6 +955,11 @@ func (m *CorrectSizeCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryDifferenceBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.HistoryDifferenceBytes)<<1)^uint64((m.HistoryDifferenceBytes>>63))))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.DifferenceBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.DifferenceBytes)<<1)^uint64((m.DifferenceBytes>>63))))
 		i--
@@ -983,6 +1023,26 @@ func (m *RangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.HistoryGarbageTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryGarbageTimestamp))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.HistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBytes))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.NamedSnapshots != nil {
+		size, err := m.NamedSnapshots.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1058,6 +1118,13 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AttemptId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ReaderId != 0 {
 		i -= 8
@@ -1433,6 +1500,18 @@ func (m *Command_LogKey) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_NamedSnapshot) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NamedSnapshot != nil {
+		l = m.NamedSnapshot.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *CommitCommand) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1539,6 +1618,9 @@ func (m *CorrectSizeCommand) SizeVT() (n int) {
 	if m.DifferenceBytes != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.DifferenceBytes))
 	}
+	if m.HistoryDifferenceBytes != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.HistoryDifferenceBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1569,6 +1651,16 @@ func (m *RangeState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NamedSnapshots != nil {
+		l = m.NamedSnapshots.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistoryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryBytes))
+	}
+	if m.HistoryGarbageTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryGarbageTimestamp))
 	}
 	if len(m.Proposers) > 0 {
 		for _, e := range m.Proposers {
@@ -1609,6 +1701,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.ReaderId != 0 {
 		n += 10
+	}
+	if m.AttemptId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2198,6 +2293,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedSnapshot", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_NamedSnapshot); ok {
+				if err := oneof.NamedSnapshot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NamedSnapshotCommand{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_NamedSnapshot{NamedSnapshot: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2939,6 +3075,27 @@ func (m *CorrectSizeCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.DifferenceBytes = int64(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDifferenceBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.HistoryDifferenceBytes = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3120,6 +3277,80 @@ func (m *RangeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedSnapshots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NamedSnapshots == nil {
+				m.NamedSnapshots = &RangeSnapshots{}
+			}
+			if err := m.NamedSnapshots.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBytes", wireType)
+			}
+			m.HistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryGarbageTimestamp", wireType)
+			}
+			m.HistoryGarbageTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryGarbageTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Proposers", wireType)
@@ -3321,6 +3552,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptId", wireType)
+			}
+			m.AttemptId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttemptId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,8 +75,10 @@ type GarbageRecord struct {
 	// sparse_extents are the original intervals of intents that are mostly
 	// released or badly fragmented.
 	SparseExtents []*Extent `protobuf:"bytes,2,rep,name=sparse_extents,json=sparseExtents,proto3" json:"sparse_extents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// first_timestamp is that of the first version of a record that a named snapshot retains, and otherwise 0.
+	FirstTimestamp int64 `protobuf:"varint,3,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GarbageRecord) Reset() {
@@ -123,16 +125,24 @@ func (x *GarbageRecord) GetSparseExtents() []*Extent {
 	return nil
 }
 
+func (x *GarbageRecord) GetFirstTimestamp() int64 {
+	if x != nil {
+		return x.FirstTimestamp
+	}
+	return 0
+}
+
 var File_internal_net_wire_content_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_content_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/net/wire/content.proto\x12\vnereid.wire\x1a#internal/net/wire/transaction.proto\"=\n" +
 	"\fCommitRecord\x12-\n" +
-	"\aextents\x18\x01 \x03(\v2\x13.nereid.wire.ExtentR\aextents\"\x83\x01\n" +
+	"\aextents\x18\x01 \x03(\v2\x13.nereid.wire.ExtentR\aextents\"\xac\x01\n" +
 	"\rGarbageRecord\x126\n" +
 	"\fdead_extents\x18\x01 \x03(\v2\x13.nereid.wire.ExtentR\vdeadExtents\x12:\n" +
-	"\x0esparse_extents\x18\x02 \x03(\v2\x13.nereid.wire.ExtentR\rsparseExtentsB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x0esparse_extents\x18\x02 \x03(\v2\x13.nereid.wire.ExtentR\rsparseExtents\x12'\n" +
+	"\x0ffirst_timestamp\x18\x03 \x01(\x03R\x0efirstTimestampB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_content_proto_rawDescOnce sync.Once

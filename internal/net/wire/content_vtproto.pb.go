@@ -47,6 +47,7 @@ func (m *GarbageRecord) CloneVT() *GarbageRecord {
 		return (*GarbageRecord)(nil)
 	}
 	r := new(GarbageRecord)
+	r.FirstTimestamp = m.FirstTimestamp
 	if rhs := m.DeadExtents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -147,6 +148,11 @@ func (m *GarbageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTimestamp))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.SparseExtents) > 0 {
 		for iNdEx := len(m.SparseExtents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SparseExtents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -207,6 +213,9 @@ func (m *GarbageRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -394,6 +403,25 @@ func (m *GarbageRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTimestamp", wireType)
+			}
+			m.FirstTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,7 +33,9 @@ const (
 	RangeError_BYTES_MISSING    RangeError_Code = 4
 	RangeError_NO_SPACE         RangeError_Code = 5
 	// STATE_LOST means that the range lacks RangeRequest.observed_command, and will never have it.
-	RangeError_STATE_LOST RangeError_Code = 60
+	RangeError_STATE_LOST             RangeError_Code = 60
+	RangeError_NAMED_SNAPSHOT_DELETED RangeError_Code = 80
+	RangeError_NAMED_SNAPSHOT_DAMAGED RangeError_Code = 81
 )
 
 // Enum value maps for RangeError_Code.
@@ -46,15 +48,19 @@ var (
 		4:  "BYTES_MISSING",
 		5:  "NO_SPACE",
 		60: "STATE_LOST",
+		80: "NAMED_SNAPSHOT_DELETED",
+		81: "NAMED_SNAPSHOT_DAMAGED",
 	}
 	RangeError_Code_value = map[string]int32{
-		"UNAVAILABLE":      0,
-		"MISROUTED":        1,
-		"INVALID_REQUEST":  2,
-		"SNAPSHOT_EXPIRED": 3,
-		"BYTES_MISSING":    4,
-		"NO_SPACE":         5,
-		"STATE_LOST":       60,
+		"UNAVAILABLE":            0,
+		"MISROUTED":              1,
+		"INVALID_REQUEST":        2,
+		"SNAPSHOT_EXPIRED":       3,
+		"BYTES_MISSING":          4,
+		"NO_SPACE":               5,
+		"STATE_LOST":             60,
+		"NAMED_SNAPSHOT_DELETED": 80,
+		"NAMED_SNAPSHOT_DAMAGED": 81,
 	}
 )
 
@@ -845,9 +851,11 @@ type ReadRequest struct {
 	// held_delegation_ids names the delegations whose records the sender adds to the results itself.
 	HeldDelegationIds []*RequestID `protobuf:"bytes,40,rep,name=held_delegation_ids,json=heldDelegationIds,proto3" json:"held_delegation_ids,omitempty"`
 	// The first node sets is_from_reader for a read-only credential.
-	IsFromReader  bool `protobuf:"varint,70,opt,name=is_from_reader,json=isFromReader,proto3" json:"is_from_reader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFromReader bool `protobuf:"varint,70,opt,name=is_from_reader,json=isFromReader,proto3" json:"is_from_reader,omitempty"`
+	// With is_named_snapshot, the range must list timestamp, and no hold is needed.
+	IsNamedSnapshot bool `protobuf:"varint,80,opt,name=is_named_snapshot,json=isNamedSnapshot,proto3" json:"is_named_snapshot,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -915,6 +923,13 @@ func (x *ReadRequest) GetIsFromReader() bool {
 	return false
 }
 
+func (x *ReadRequest) GetIsNamedSnapshot() bool {
+	if x != nil {
+		return x.IsNamedSnapshot
+	}
+	return false
+}
+
 // Read selects one key, or with a selection, several.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -926,6 +941,7 @@ type Read struct {
 	//	*Read_ExtentScan
 	//	*Read_KeyHashScan
 	//	*Read_Subscribe
+	//	*Read_NamedSnapshotScan
 	Selection     isRead_Selection `protobuf_oneof:"selection"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1018,6 +1034,15 @@ func (x *Read) GetSubscribe() *Subscribe {
 	return nil
 }
 
+func (x *Read) GetNamedSnapshotScan() *NamedSnapshotScan {
+	if x != nil {
+		if x, ok := x.Selection.(*Read_NamedSnapshotScan); ok {
+			return x.NamedSnapshotScan
+		}
+	}
+	return nil
+}
+
 type isRead_Selection interface {
 	isRead_Selection()
 }
@@ -1038,6 +1063,10 @@ type Read_Subscribe struct {
 	Subscribe *Subscribe `protobuf:"bytes,30,opt,name=subscribe,proto3,oneof"`
 }
 
+type Read_NamedSnapshotScan struct {
+	NamedSnapshotScan *NamedSnapshotScan `protobuf:"bytes,80,opt,name=named_snapshot_scan,json=namedSnapshotScan,proto3,oneof"`
+}
+
 func (*Read_Scan) isRead_Selection() {}
 
 func (*Read_ExtentScan) isRead_Selection() {}
@@ -1045,6 +1074,8 @@ func (*Read_ExtentScan) isRead_Selection() {}
 func (*Read_KeyHashScan) isRead_Selection() {}
 
 func (*Read_Subscribe) isRead_Selection() {}
+
+func (*Read_NamedSnapshotScan) isRead_Selection() {}
 
 // Subscribe selects the header at Read.key, and starts, renews or cancels the subscription
 // of ReadRequest.lease_client_id to it. ReadResult.lease_nanoseconds is its duration.
@@ -1496,8 +1527,9 @@ type ReadResult struct {
 	// recovery_number is that of the range, for a ReadRequest.
 	RecoveryNumber uint64 `protobuf:"varint,11,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// delegation_id is set if the result lacks the records of that delegation after checkpoint_sequence.
-	DelegationId       *RequestID `protobuf:"bytes,40,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
-	CheckpointSequence uint64     `protobuf:"varint,41,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
+	DelegationId       *RequestID          `protobuf:"bytes,40,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
+	CheckpointSequence uint64              `protobuf:"varint,41,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
+	NamedSnapshots     *SnapshotTimestamps `protobuf:"bytes,80,opt,name=named_snapshots,json=namedSnapshots,proto3" json:"named_snapshots,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1621,6 +1653,13 @@ func (x *ReadResult) GetCheckpointSequence() uint64 {
 		return x.CheckpointSequence
 	}
 	return 0
+}
+
+func (x *ReadResult) GetNamedSnapshots() *SnapshotTimestamps {
+	if x != nil {
+		return x.NamedSnapshots
+	}
+	return nil
 }
 
 // ExtentWindow holds all extents in [offset, end_offset), with their data.
@@ -2376,7 +2415,7 @@ var File_internal_net_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xd0\a\n" +
+	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a&internal/net/wire/named_snapshot.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xd0\a\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -2427,12 +2466,12 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\x12,\n" +
 	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12>\n" +
 	"\flast_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\vlastCommand\x12(\n" +
-	"\x10is_locality_busy\x183 \x01(\bR\x0eisLocalityBusy\"\x87\x02\n" +
+	"\x10is_locality_busy\x183 \x01(\bR\x0eisLocalityBusy\"\xbf\x02\n" +
 	"\n" +
 	"RangeError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.nereid.wire.RangeError.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +
-	"\x05route\x18\x03 \x01(\v2\x12.nereid.wire.RouteR\x05route\"\x82\x01\n" +
+	"\x05route\x18\x03 \x01(\v2\x12.nereid.wire.RouteR\x05route\"\xba\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\r\n" +
 	"\tMISROUTED\x10\x01\x12\x13\n" +
@@ -2441,13 +2480,16 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\rBYTES_MISSING\x10\x04\x12\f\n" +
 	"\bNO_SPACE\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STATE_LOST\x10<\"\xea\x01\n" +
+	"STATE_LOST\x10<\x12\x1a\n" +
+	"\x16NAMED_SNAPSHOT_DELETED\x10P\x12\x1a\n" +
+	"\x16NAMED_SNAPSHOT_DAMAGED\x10Q\"\x96\x02\n" +
 	"\vReadRequest\x12'\n" +
 	"\x05reads\x18\x01 \x03(\v2\x11.nereid.wire.ReadR\x05reads\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12&\n" +
 	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\x12F\n" +
 	"\x13held_delegation_ids\x18( \x03(\v2\x16.nereid.wire.RequestIDR\x11heldDelegationIds\x12$\n" +
-	"\x0eis_from_reader\x18F \x01(\bR\fisFromReader\"\x98\x02\n" +
+	"\x0eis_from_reader\x18F \x01(\bR\fisFromReader\x12*\n" +
+	"\x11is_named_snapshot\x18P \x01(\bR\x0fisNamedSnapshot\"\xea\x02\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
@@ -2455,7 +2497,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\vextent_scan\x18\x04 \x01(\v2\x17.nereid.wire.ExtentScanH\x00R\n" +
 	"extentScan\x12>\n" +
 	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScan\x126\n" +
-	"\tsubscribe\x18\x1e \x01(\v2\x16.nereid.wire.SubscribeH\x00R\tsubscribeB\v\n" +
+	"\tsubscribe\x18\x1e \x01(\v2\x16.nereid.wire.SubscribeH\x00R\tsubscribe\x12P\n" +
+	"\x13named_snapshot_scan\x18P \x01(\v2\x1e.nereid.wire.NamedSnapshotScanH\x00R\x11namedSnapshotScanB\v\n" +
 	"\tselection\"\xbc\x02\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
@@ -2491,7 +2534,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xb0\x04\n" +
+	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xfa\x04\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x05value\x18\x01 \x01(\v2\x12.nereid.wire.ValueR\x05value\x12$\n" +
@@ -2509,7 +2552,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	" \x01(\bR\x11lacksRegistration\x12'\n" +
 	"\x0frecovery_number\x18\v \x01(\x04R\x0erecoveryNumber\x12;\n" +
 	"\rdelegation_id\x18( \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12/\n" +
-	"\x13checkpoint_sequence\x18) \x01(\x04R\x12checkpointSequence\"t\n" +
+	"\x13checkpoint_sequence\x18) \x01(\x04R\x12checkpointSequence\x12H\n" +
+	"\x0fnamed_snapshots\x18P \x01(\v2\x1f.nereid.wire.SnapshotTimestampsR\x0enamedSnapshots\"t\n" +
 	"\fExtentWindow\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
@@ -2585,45 +2629,47 @@ func file_internal_net_wire_request_proto_rawDescGZIP() []byte {
 var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_net_wire_request_proto_goTypes = []any{
-	(RangeError_Code)(0),     // 0: nereid.wire.RangeError.Code
-	(HoldRequest_Action)(0),  // 1: nereid.wire.HoldRequest.Action
-	(*RangeRequest)(nil),     // 2: nereid.wire.RangeRequest
-	(*ReserveRequest)(nil),   // 3: nereid.wire.ReserveRequest
-	(*Proposer)(nil),         // 4: nereid.wire.Proposer
-	(*AppliedCommand)(nil),   // 5: nereid.wire.AppliedCommand
-	(*RangeResponse)(nil),    // 6: nereid.wire.RangeResponse
-	(*RangeError)(nil),       // 7: nereid.wire.RangeError
-	(*ReadRequest)(nil),      // 8: nereid.wire.ReadRequest
-	(*Read)(nil),             // 9: nereid.wire.Read
-	(*Subscribe)(nil),        // 10: nereid.wire.Subscribe
-	(*Change)(nil),           // 11: nereid.wire.Change
-	(*KeyHashScan)(nil),      // 12: nereid.wire.KeyHashScan
-	(*Scan)(nil),             // 13: nereid.wire.Scan
-	(*ExtentScan)(nil),       // 14: nereid.wire.ExtentScan
-	(*Row)(nil),              // 15: nereid.wire.Row
-	(*ReadResult)(nil),       // 16: nereid.wire.ReadResult
-	(*ExtentWindow)(nil),     // 17: nereid.wire.ExtentWindow
-	(*RecallRequest)(nil),    // 18: nereid.wire.RecallRequest
-	(*RecallResponse)(nil),   // 19: nereid.wire.RecallResponse
-	(*ReadBytesRequest)(nil), // 20: nereid.wire.ReadBytesRequest
-	(*PayloadSlice)(nil),     // 21: nereid.wire.PayloadSlice
-	(*WatchRequest)(nil),     // 22: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),    // 23: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil), // 24: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),      // 25: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),   // 26: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),   // 27: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),  // 28: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),      // 29: nereid.wire.Transaction
-	(*LogKeyRequest)(nil),    // 30: nereid.wire.LogKeyRequest
-	(*Outcome)(nil),          // 31: nereid.wire.Outcome
-	(*LogDescriptor)(nil),    // 32: nereid.wire.LogDescriptor
-	(*Route)(nil),            // 33: nereid.wire.Route
-	(*RequestID)(nil),        // 34: nereid.wire.RequestID
-	(*Value)(nil),            // 35: nereid.wire.Value
-	(*Extent)(nil),           // 36: nereid.wire.Extent
-	(*PayloadReference)(nil), // 37: nereid.wire.PayloadReference
-	(*Operation)(nil),        // 38: nereid.wire.Operation
+	(RangeError_Code)(0),       // 0: nereid.wire.RangeError.Code
+	(HoldRequest_Action)(0),    // 1: nereid.wire.HoldRequest.Action
+	(*RangeRequest)(nil),       // 2: nereid.wire.RangeRequest
+	(*ReserveRequest)(nil),     // 3: nereid.wire.ReserveRequest
+	(*Proposer)(nil),           // 4: nereid.wire.Proposer
+	(*AppliedCommand)(nil),     // 5: nereid.wire.AppliedCommand
+	(*RangeResponse)(nil),      // 6: nereid.wire.RangeResponse
+	(*RangeError)(nil),         // 7: nereid.wire.RangeError
+	(*ReadRequest)(nil),        // 8: nereid.wire.ReadRequest
+	(*Read)(nil),               // 9: nereid.wire.Read
+	(*Subscribe)(nil),          // 10: nereid.wire.Subscribe
+	(*Change)(nil),             // 11: nereid.wire.Change
+	(*KeyHashScan)(nil),        // 12: nereid.wire.KeyHashScan
+	(*Scan)(nil),               // 13: nereid.wire.Scan
+	(*ExtentScan)(nil),         // 14: nereid.wire.ExtentScan
+	(*Row)(nil),                // 15: nereid.wire.Row
+	(*ReadResult)(nil),         // 16: nereid.wire.ReadResult
+	(*ExtentWindow)(nil),       // 17: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),      // 18: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),     // 19: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil),   // 20: nereid.wire.ReadBytesRequest
+	(*PayloadSlice)(nil),       // 21: nereid.wire.PayloadSlice
+	(*WatchRequest)(nil),       // 22: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),      // 23: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil),   // 24: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),        // 25: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),     // 26: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),     // 27: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),    // 28: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),        // 29: nereid.wire.Transaction
+	(*LogKeyRequest)(nil),      // 30: nereid.wire.LogKeyRequest
+	(*Outcome)(nil),            // 31: nereid.wire.Outcome
+	(*LogDescriptor)(nil),      // 32: nereid.wire.LogDescriptor
+	(*Route)(nil),              // 33: nereid.wire.Route
+	(*RequestID)(nil),          // 34: nereid.wire.RequestID
+	(*NamedSnapshotScan)(nil),  // 35: nereid.wire.NamedSnapshotScan
+	(*Value)(nil),              // 36: nereid.wire.Value
+	(*Extent)(nil),             // 37: nereid.wire.Extent
+	(*SnapshotTimestamps)(nil), // 38: nereid.wire.SnapshotTimestamps
+	(*PayloadReference)(nil),   // 39: nereid.wire.PayloadReference
+	(*Operation)(nil),          // 40: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
 	29, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
@@ -2656,30 +2702,32 @@ var file_internal_net_wire_request_proto_depIdxs = []int32{
 	14, // 27: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
 	12, // 28: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
 	10, // 29: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	35, // 30: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	35, // 31: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	15, // 32: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	36, // 33: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	17, // 34: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	34, // 35: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
-	36, // 36: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	9,  // 37: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	11, // 38: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	37, // 39: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
-	11, // 40: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	34, // 41: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	34, // 42: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	34, // 43: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 44: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	34, // 45: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	34, // 46: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	38, // 47: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	34, // 48: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	35, // 30: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
+	36, // 31: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	36, // 32: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	15, // 33: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	37, // 34: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	17, // 35: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	34, // 36: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	38, // 37: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
+	37, // 38: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	9,  // 39: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	11, // 40: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	39, // 41: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
+	11, // 42: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	34, // 43: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	34, // 44: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	34, // 45: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 46: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	34, // 47: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	34, // 48: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	40, // 49: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	34, // 50: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -2688,6 +2736,7 @@ func file_internal_net_wire_request_proto_init() {
 		return
 	}
 	file_internal_net_wire_log_proto_init()
+	file_internal_net_wire_named_snapshot_proto_init()
 	file_internal_net_wire_range_proto_init()
 	file_internal_net_wire_transaction_proto_init()
 	file_internal_net_wire_request_proto_msgTypes[0].OneofWrappers = []any{
@@ -2709,6 +2758,7 @@ func file_internal_net_wire_request_proto_init() {
 		(*Read_ExtentScan)(nil),
 		(*Read_KeyHashScan)(nil),
 		(*Read_Subscribe)(nil),
+		(*Read_NamedSnapshotScan)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

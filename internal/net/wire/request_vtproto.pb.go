@@ -294,6 +294,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.Timestamp = m.Timestamp
 	r.LeaseClientId = m.LeaseClientId
 	r.IsFromReader = m.IsFromReader
+	r.IsNamedSnapshot = m.IsNamedSnapshot
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Read, len(rhs))
 		for k, v := range rhs {
@@ -377,6 +378,15 @@ func (m *Read_Subscribe) CloneVT() isRead_Selection {
 	}
 	r := new(Read_Subscribe)
 	r.Subscribe = m.Subscribe.CloneVT()
+	return r
+}
+
+func (m *Read_NamedSnapshotScan) CloneVT() isRead_Selection {
+	if m == nil {
+		return (*Read_NamedSnapshotScan)(nil)
+	}
+	r := new(Read_NamedSnapshotScan)
+	r.NamedSnapshotScan = m.NamedSnapshotScan.CloneVT()
 	return r
 }
 
@@ -531,6 +541,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.RecoveryNumber = m.RecoveryNumber
 	r.DelegationId = m.DelegationId.CloneVT()
 	r.CheckpointSequence = m.CheckpointSequence
+	r.NamedSnapshots = m.NamedSnapshots.CloneVT()
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*Row, len(rhs))
 		for k, v := range rhs {
@@ -1545,6 +1556,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNamedSnapshot {
+		i--
+		if m.IsNamedSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsFromReader {
 		i--
 		if m.IsFromReader {
@@ -1727,6 +1750,27 @@ func (m *Read_Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Read_NamedSnapshotScan) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Read_NamedSnapshotScan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.NamedSnapshotScan != nil {
+		size, err := m.NamedSnapshotScan.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -2119,6 +2163,18 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NamedSnapshots != nil {
+		size, err := m.NamedSnapshots.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.CheckpointSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointSequence))
@@ -3263,6 +3319,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.IsFromReader {
 		n += 3
 	}
+	if m.IsNamedSnapshot {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3331,6 +3390,18 @@ func (m *Read_Subscribe) SizeVT() (n int) {
 	_ = l
 	if m.Subscribe != nil {
 		l = m.Subscribe.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Read_NamedSnapshotScan) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NamedSnapshotScan != nil {
+		l = m.NamedSnapshotScan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3525,6 +3596,10 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if m.CheckpointSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointSequence))
+	}
+	if m.NamedSnapshots != nil {
+		l = m.NamedSnapshots.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5441,6 +5516,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFromReader = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNamedSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNamedSnapshot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5698,6 +5793,47 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Selection = &Read_Subscribe{Subscribe: v}
+			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedSnapshotScan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Selection.(*Read_NamedSnapshotScan); ok {
+				if err := oneof.NamedSnapshotScan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NamedSnapshotScan{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Selection = &Read_NamedSnapshotScan{NamedSnapshotScan: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -6931,6 +7067,42 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedSnapshots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NamedSnapshots == nil {
+				m.NamedSnapshots = &SnapshotTimestamps{}
+			}
+			if err := m.NamedSnapshots.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -371,7 +371,8 @@ type Value struct {
 	Fields  []int64           `protobuf:"zigzag64,3,rep,packed,name=fields,proto3" json:"fields,omitempty"`
 	Payload *PayloadReference `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
 	// is_marked reports that the key is in the work index of its range.
-	IsMarked      bool `protobuf:"varint,5,opt,name=is_marked,json=isMarked,proto3" json:"is_marked,omitempty"`
+	IsMarked      bool       `protobuf:"varint,5,opt,name=is_marked,json=isMarked,proto3" json:"is_marked,omitempty"`
+	Retention     *Retention `protobuf:"bytes,6,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +440,13 @@ func (x *Value) GetIsMarked() bool {
 		return x.IsMarked
 	}
 	return false
+}
+
+func (x *Value) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
 }
 
 // RequestID identifies a transaction, or one attempt at a multi-range transaction.
@@ -811,7 +819,7 @@ type isOperation_Mutation interface {
 }
 
 type Operation_Put struct {
-	// put replaces data, fields and payload. A payload needs a single-range transaction.
+	// put replaces data, fields, payload and retention. A payload needs a single-range transaction.
 	Put *Value `protobuf:"bytes,5,opt,name=put,proto3,oneof"`
 }
 
@@ -1886,13 +1894,14 @@ var File_internal_net_wire_transaction_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\n" +
-	"#internal/net/wire/transaction.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xa7\x01\n" +
+	"#internal/net/wire/transaction.proto\x12\vnereid.wire\x1a&internal/net/wire/named_snapshot.proto\x1a\x1dinternal/net/wire/range.proto\"\xdd\x01\n" +
 	"\x05Value\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
 	"\x06fields\x18\x03 \x03(\x12R\x06fields\x127\n" +
 	"\apayload\x18\x04 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\apayload\x12\x1b\n" +
-	"\tis_marked\x18\x05 \x01(\bR\bisMarked\"\x94\x01\n" +
+	"\tis_marked\x18\x05 \x01(\bR\bisMarked\x124\n" +
+	"\tretention\x18\x06 \x01(\v2\x16.nereid.wire.RetentionR\tretention\"\x94\x01\n" +
 	"\tRequestID\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\x06R\bsenderId\x12\x1a\n" +
@@ -2095,39 +2104,41 @@ var file_internal_net_wire_transaction_proto_goTypes = []any{
 	(*LogDescriptor)(nil),     // 21: nereid.wire.LogDescriptor
 	(*LogRecord)(nil),         // 22: nereid.wire.LogRecord
 	(*PayloadReference)(nil),  // 23: nereid.wire.PayloadReference
+	(*Retention)(nil),         // 24: nereid.wire.Retention
 }
 var file_internal_net_wire_transaction_proto_depIdxs = []int32{
 	23, // 0: nereid.wire.Value.payload:type_name -> nereid.wire.PayloadReference
-	7,  // 1: nereid.wire.Transaction.id:type_name -> nereid.wire.RequestID
-	9,  // 2: nereid.wire.Transaction.operations:type_name -> nereid.wire.Operation
-	10, // 3: nereid.wire.Operation.conditions:type_name -> nereid.wire.Condition
-	10, // 4: nereid.wire.Operation.guards:type_name -> nereid.wire.Condition
-	6,  // 5: nereid.wire.Operation.put:type_name -> nereid.wire.Value
-	11, // 6: nereid.wire.Operation.delete:type_name -> nereid.wire.Delete
-	12, // 7: nereid.wire.Operation.update:type_name -> nereid.wire.Update
-	15, // 8: nereid.wire.Operation.write_extent:type_name -> nereid.wire.WriteExtent
-	16, // 9: nereid.wire.Operation.clip_extents:type_name -> nereid.wire.ClipExtents
-	17, // 10: nereid.wire.Operation.clear_marks:type_name -> nereid.wire.ClearMarks
-	18, // 11: nereid.wire.Operation.delegate:type_name -> nereid.wire.Delegation
-	19, // 12: nereid.wire.Operation.checkpoint:type_name -> nereid.wire.Checkpoint
-	1,  // 13: nereid.wire.Operation.mark_change:type_name -> nereid.wire.Operation.MarkChange
-	2,  // 14: nereid.wire.Condition.kind:type_name -> nereid.wire.Condition.Kind
-	13, // 15: nereid.wire.Update.changes:type_name -> nereid.wire.FieldChange
-	3,  // 16: nereid.wire.FieldChange.kind:type_name -> nereid.wire.FieldChange.Kind
-	4,  // 17: nereid.wire.WriteExtent.mode:type_name -> nereid.wire.WriteExtent.Mode
-	14, // 18: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
-	21, // 19: nereid.wire.Delegation.log:type_name -> nereid.wire.LogDescriptor
-	9,  // 20: nereid.wire.Delegation.requirements:type_name -> nereid.wire.Operation
-	7,  // 21: nereid.wire.Checkpoint.delegation_id:type_name -> nereid.wire.RequestID
-	5,  // 22: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
-	6,  // 23: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
-	0,  // 24: nereid.wire.Outcome.grant_refusal:type_name -> nereid.wire.GrantRefusal
-	7,  // 25: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	24, // 1: nereid.wire.Value.retention:type_name -> nereid.wire.Retention
+	7,  // 2: nereid.wire.Transaction.id:type_name -> nereid.wire.RequestID
+	9,  // 3: nereid.wire.Transaction.operations:type_name -> nereid.wire.Operation
+	10, // 4: nereid.wire.Operation.conditions:type_name -> nereid.wire.Condition
+	10, // 5: nereid.wire.Operation.guards:type_name -> nereid.wire.Condition
+	6,  // 6: nereid.wire.Operation.put:type_name -> nereid.wire.Value
+	11, // 7: nereid.wire.Operation.delete:type_name -> nereid.wire.Delete
+	12, // 8: nereid.wire.Operation.update:type_name -> nereid.wire.Update
+	15, // 9: nereid.wire.Operation.write_extent:type_name -> nereid.wire.WriteExtent
+	16, // 10: nereid.wire.Operation.clip_extents:type_name -> nereid.wire.ClipExtents
+	17, // 11: nereid.wire.Operation.clear_marks:type_name -> nereid.wire.ClearMarks
+	18, // 12: nereid.wire.Operation.delegate:type_name -> nereid.wire.Delegation
+	19, // 13: nereid.wire.Operation.checkpoint:type_name -> nereid.wire.Checkpoint
+	1,  // 14: nereid.wire.Operation.mark_change:type_name -> nereid.wire.Operation.MarkChange
+	2,  // 15: nereid.wire.Condition.kind:type_name -> nereid.wire.Condition.Kind
+	13, // 16: nereid.wire.Update.changes:type_name -> nereid.wire.FieldChange
+	3,  // 17: nereid.wire.FieldChange.kind:type_name -> nereid.wire.FieldChange.Kind
+	4,  // 18: nereid.wire.WriteExtent.mode:type_name -> nereid.wire.WriteExtent.Mode
+	14, // 19: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
+	21, // 20: nereid.wire.Delegation.log:type_name -> nereid.wire.LogDescriptor
+	9,  // 21: nereid.wire.Delegation.requirements:type_name -> nereid.wire.Operation
+	7,  // 22: nereid.wire.Checkpoint.delegation_id:type_name -> nereid.wire.RequestID
+	5,  // 23: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
+	6,  // 24: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
+	0,  // 25: nereid.wire.Outcome.grant_refusal:type_name -> nereid.wire.GrantRefusal
+	7,  // 26: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_transaction_proto_init() }
@@ -2135,6 +2146,7 @@ func file_internal_net_wire_transaction_proto_init() {
 	if File_internal_net_wire_transaction_proto != nil {
 		return
 	}
+	file_internal_net_wire_named_snapshot_proto_init()
 	file_internal_net_wire_range_proto_init()
 	file_internal_net_wire_transaction_proto_msgTypes[3].OneofWrappers = []any{
 		(*Operation_Put)(nil),

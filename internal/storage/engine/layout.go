@@ -29,7 +29,7 @@ const (
 const (
 	// TableLatest holds the current wire.Value of each key.
 	TableLatest Table = 'v'
-	// TableHistory holds the superseded versions that a hold needs.
+	// TableHistory holds the superseded versions that a hold or a named snapshot needs.
 	TableHistory Table = 'h'
 	// TableLock holds prepared operations.
 	TableLock Table = 'k'
@@ -37,6 +37,8 @@ const (
 	TableRecord Table = 't'
 	// TableMark is the work index.
 	TableMark Table = 'm'
+	// TableRetained is the retained index: the keys whose work waits for the deletion of a named snapshot.
+	TableRetained Table = 'n'
 	// TableProposer holds, in the first group of a range, each wire.Proposer that has left the range's state.
 	TableProposer Table = 'o'
 	// TableReference holds a wire.PayloadReference for each row that has a
@@ -52,7 +54,7 @@ func isReplicatedKey(key []byte) bool {
 }
 
 // GroupTables lists the tables that a Raft snapshot carries.
-var GroupTables = []Table{TableHistory, TableLock, TableMark, TableProposer, TableReference, TableRecord, TableLatest}
+var GroupTables = []Table{TableHistory, TableLock, TableMark, TableRetained, TableProposer, TableReference, TableRecord, TableLatest}
 
 // GroupPrefixLength is the length of the table byte and the group.
 const GroupPrefixLength = 9
