@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/replication/truncation"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -80,26 +81,53 @@ func TestReaderLeavesTheRevocationOfADeposedLeader(t *testing.T) {
 	})
 }
 
+func (c *testCluster) putRootValue(key string, length int) {
+	_, err := c.kv.CommitIdempotent(c.t.Context(), kvclient.Put(fs.RootInode, []byte(key), &wire.Value{Data: make([]byte, length)}))
+	require.NoError(c.t, err)
+}
+
 func TestCallWaitsWhileASlowFollowerCatchesUp(t *testing.T) {
 	t.Run("the other follower fails", func(t *testing.T) { runSlowCatchUp(t, 2) })
 	t.Run("the leader fails", func(t *testing.T) { runSlowCatchUp(t, 0) })
 }
 
-// runSlowCatchUp isolates the node whose index is failedOffset above the leader's.
+// runSlowCatchUp crashes the node whose index is failedOffset above the leader's.
 func runSlowCatchUp(t *testing.T, failedOffset int) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		putValue := func(length int) {
-			_, err := cluster.kv.CommitIdempotent(t.Context(), kvclient.Put(fs.RootInode, []byte("key"), &wire.Value{Data: make([]byte, length)}))
-			require.NoError(t, err)
-		}
 		leaderIndex := cluster.WaitForLeader(fs.RootInode)
 		defer cluster.limitBandwidth((leaderIndex+1)%3, 100_000)()
 		// The other follower commits these entries. The slow one needs 40 s for them.
 		for range 80 {
-			putValue(50_000)
+			cluster.putRootValue("key", 50_000)
 		}
-		cluster.IsolateNode((leaderIndex + failedOffset) % 3)
+		cluster.CrashNode((leaderIndex + failedOffset) % 3)
+		cluster.putRootValue("key", 1)
+	})
+}
+
+func TestCallWaitsForTheSnapshotOfASlowFollower(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		leaderIndex := cluster.WaitForLeader(fs.RootInode)
+		cluster.IsolateNode((leaderIndex + 1) % 3)
+		// A snapshot of these rows needs 40 s.
+		for index := range 80 {
+			cluster.putRootValue(fmt.Sprint("key", index), 50_000)
+		}
+		time.Sleep(2 * truncation.StallTimeout)
+		defer cluster.limitBandwidth((leaderIndex+1)%3, 100_000)()
+		cluster.Heal()
+		cluster.IsolateNode((leaderIndex + 2) % 3)
 		defer cluster.Heal()
-		putValue(1)
+		cluster.putRootValue("key", 1)
+	})
+}
+
+func TestSoleUploadOutlastsTheTimeoutOnASlowLink(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file := cluster.openClient().openFile("file")
+		cluster.IsolateNode(1)
+		defer cluster.Heal()
+		defer cluster.limitBandwidth(2, 20_000)()
+		assert.NoError(t, writeAt(t, file, makeRandomBytes(1, 4<<20), 0))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/flowcontrol"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -28,6 +29,8 @@ type recipient struct {
 // transfer is the latest attempt to store a part at one recipient.
 type transfer struct {
 	cancel context.CancelFunc
+	// progress records when the recipient last reported that the bytes are still arriving.
+	progress *clock.CallProgress
 	// isQueued is true until the recipient grants a credit.
 	isQueued atomic.Bool
 	// The other fields are valid once finished is closed.
@@ -59,6 +62,16 @@ func (t *transfer) hasStatus(status wire.StorePayloadResponse_Status) bool {
 func (t *transfer) hasCredit() bool { return t != nil && !t.isQueued.Load() }
 
 func (t *transfer) hasFailed() bool { return t.isFinished() && t.err != nil }
+
+// recordUploadProgress restarts the timeouts of the write, and of those behind it, while one of its parts is arriving.
+func (w *payloadWrite) recordUploadProgress() {
+	for _, transfer := range w.transfers {
+		if progressTime := transfer.progress.GetLastTime(); progressTime.After(w.uploadProgressTime) {
+			w.uploadProgressTime = progressTime
+			w.client.recordTransfer(w.startTime)
+		}
+	}
+}
 
 // needsAttempt reports whether an attempt should follow previous, which may be nil, at a member that has not acknowledged.
 func (w *payloadWrite) needsAttempt(previous *transfer) bool {
@@ -93,7 +106,8 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 		Generation: generation, IsKeyDeferred: w.keyResult == nil,
 	}
 	ctx, cancel := c.withTransferTimeout(c.router.Lifetime, c.kv.GetTimeout())
-	started := &transfer{cancel: cancel, finished: make(chan struct{}), isStaged: previous != nil && previous.isStaged}
+	ctx, progress := clock.WithCallProgress(ctx)
+	started := &transfer{cancel: cancel, progress: progress, finished: make(chan struct{}), isStaged: previous != nil && previous.isStaged}
 	var data *buffer.Buffer
 	if !started.isStaged {
 		data = w.parts[w.reference.GetFragmentIndex(member.Slot)].Retain()

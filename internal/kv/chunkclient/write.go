@@ -57,6 +57,8 @@ type payloadWrite struct {
 	keyTime        time.Time
 	isKeyCommitted bool
 	startTime      time.Time
+	// uploadProgressTime is the last progress that recordUploadProgress has seen.
+	uploadProgressTime time.Time
 	codedProgress
 }
 
@@ -115,6 +117,7 @@ func (w *payloadWrite) collectAcknowledgements(ctx context.Context) error {
 				return err
 			}
 		case now := <-ticker.C:
+			w.recordUploadProgress()
 			if now.After(refreshTime) && !w.isQueued(route.Range) {
 				refreshTime = now.Add(min(now.Sub(w.startTime), maxRouteCheckInterval))
 				c.router.RefreshRouteInBackground(group)

@@ -103,10 +103,10 @@ func (r *rangeServer) beginQueueWait(ctx context.Context) (endWait func()) {
 	return clock.BeginQueueWait(ctx, func() time.Time {
 		commandTime := r.slowCommandTime.Load()
 		if commandTime == nil || commandTime.Before(startTime) {
-			return r.store.host.GetAppendProgressTime(startTime)
+			return r.replica.GetProgressTime(startTime)
 		}
 		// The next step of a transaction is proposed when the previous one ends.
-		return slices.MaxFunc([]time.Time{*commandTime, r.store.host.GetAppendProgressTime(*commandTime)}, time.Time.Compare)
+		return slices.MaxFunc([]time.Time{*commandTime, r.replica.GetProgressTime(*commandTime)}, time.Time.Compare)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// slowAppendRetention exceeds the period in which the callers of GetAppendProgressTime poll it.
+// slowAppendRetention exceeds the period in which the callers of GetProgressTime poll it.
 const slowAppendRetention = 10 * time.Second
 
 // sentAppend is an append with entries that its member has not acknowledged.
@@ -20,10 +20,14 @@ type sentAppend struct {
 	sendTime              time.Time
 }
 
-// GetAppendProgressTime returns when a follower last acknowledged a slow append that was sent before startTime, or the zero time.
-// All ranges share one connection to each peer, so an entry that was proposed at startTime may be queued behind such an append.
-func (h *Host) GetAppendProgressTime(startTime time.Time) time.Time {
-	return h.slowAppends.GetLastEarlierEndTime(startTime)
+// GetProgressTime returns when replication last advanced toward an entry that was proposed at startTime, or the zero time. The entry may wait
+// for a slow snapshot of its range, or behind the earlier slow appends of any range, because those share one connection to each peer.
+func (r *Replica) GetProgressTime(startTime time.Time) time.Time {
+	appendTime := r.host.slowAppends.GetLastEarlierEndTime(startTime)
+	if snapshot := r.snapshotProgress.Load(); snapshot != nil && snapshot.GetLastTime().After(appendTime) {
+		return snapshot.GetLastTime()
+	}
+	return appendTime
 }
 
 // recordAppend ignores a message without entries. An append replaces the records of those that it repeats.

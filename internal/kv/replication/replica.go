@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -37,6 +38,8 @@ type Replica struct {
 	// lacksRows changes under mutex. While it is true, the replica votes and appends as
 	// any other, but skips commands, keeps its whole log, and shows its rows to nobody.
 	lacksRows atomic.Bool
+	// snapshotProgress is that of the last snapshot that the replica has begun to send, or nil.
+	snapshotProgress atomic.Pointer[clock.CallProgress]
 
 	// mutex guards the remaining fields. A worker holds it for a round.
 	mutex sync.Mutex

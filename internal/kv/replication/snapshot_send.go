@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +31,8 @@ const (
 type snapshotSender struct {
 	host  *Host
 	slots *semaphore.Weighted
+	// lastProgress is that of the last snapshot that got a slot.
+	lastProgress atomic.Pointer[clock.CallProgress]
 
 	// mutex is held for reading while a page is read from a source.
 	mutex   sync.RWMutex
@@ -79,10 +82,15 @@ func (s *snapshotSender) startSnapshot(r *Replica, replicaID uint64) {
 
 func (s *snapshotSender) sendSnapshot(ctx context.Context, r *Replica, l *leaderState, replicaID uint64) error {
 	h := s.host
-	if err := s.slots.Acquire(ctx, 1); err != nil {
+	ctx, progress := clock.WithCallProgress(ctx)
+	r.snapshotProgress.Store(progress)
+	endWait := clock.BeginCallWait(ctx, s.lastProgress.Load)
+	err := s.slots.Acquire(ctx, 1)
+	if endWait(); err != nil {
 		return err
 	}
 	defer s.slots.Release(1)
+	s.lastProgress.Store(progress)
 	source, err := captureSnapshot(r, l, replicaID)
 	if err != nil {
 		return err

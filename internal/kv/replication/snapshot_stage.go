@@ -7,17 +7,27 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
+
+// fetchPage reports the arriving bytes as progress of the offer whose handler has ctx.
+func (s *snapshotReceiver) fetchPage(ctx context.Context, nodeID uint64, request *wire.RaftSnapshotPageRequest) (*wire.RaftSnapshotPage, error) {
+	ctx, responseProgress := rpc.WithProgress(ctx)
+	defer clock.BeginQueueWait(ctx, responseProgress.GetLastTime)()
+	page := &wire.RaftSnapshotPage{}
+	return page, s.host.callNode(ctx, nodeID, methodFetchSnapshotPage, request, page)
+}
 
 // stageSnapshot copies the rows of offer under recordStagedRow, a page at a time. It adds their size to byteCount and to s.stagedBytes.
 func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer, byteCount *int64) error {
 	request := &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId}
 	for {
-		page := &wire.RaftSnapshotPage{}
-		if err := s.host.callNode(ctx, offer.Message.FromNodeId, methodFetchSnapshotPage, request, page); err != nil {
+		page, err := s.fetchPage(ctx, offer.Message.FromNodeId, request)
+		if err != nil {
 			return err
 		}
 		if err := validatePage(page, offer.Message.Range); err != nil {

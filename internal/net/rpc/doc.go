@@ -46,7 +46,7 @@
 //
 // # Queues
 //
-// While a handler waits in a queue that advances (clock.BeginQueueWait), the server reports
+// While a request arrives slowly, or its handler waits in a queue that advances (clock.BeginQueueWait), the server reports
 // that once a second. Each report restarts the timeouts of the caller (clock.WithCallTimeout).
 //
 // # Relays

@@ -31,7 +31,7 @@ const (
 	kindTunnel
 	// kindLargePing is a ping whose message is padding, and which a server answers with an equal frame.
 	kindLargePing
-	// kindProgress tells the client that a queue has advanced in which the handler of the call waits.
+	// kindProgress tells the client that the request of a call is still arriving, or that a queue has advanced in which its handler waits.
 	kindProgress
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
-// reportQueueProgress sends kindProgress for each call whose queue has advanced since the last report.
+// reportQueueProgress sends kindProgress for each call whose request or queue has advanced since the last report.
 func (c *serverConnection) reportQueueProgress() {
 	// A running client sends pings. Reports to a stopped one would count as activity, and keep its handlers running.
 	receiveCount := c.socket.receiveCount.Load()
@@ -21,10 +21,18 @@ func (c *serverConnection) reportQueueProgress() {
 	c.mutex.Unlock()
 	for callID, call := range calls {
 		if call.progress.GetLastTime().After(previousTime) {
-			c.writer.enqueue(allocateFrame(frameHeader{kind: kindProgress, callID: callID}))
-			c.writer.flushInBackground()
+			c.sendProgress(callID)
 		}
 	}
+	previousCallID := c.checkedCallID
+	if c.checkedCallID = c.arrivingCallID.Load(); c.checkedCallID != 0 && c.checkedCallID == previousCallID {
+		c.sendProgress(c.checkedCallID)
+	}
+}
+
+func (c *serverConnection) sendProgress(callID uint64) {
+	c.writer.enqueue(allocateFrame(frameHeader{kind: kindProgress, callID: callID}))
+	c.writer.flushInBackground()
 }
 
 func (c *clientConnection) recordQueueProgress(callID uint64) {

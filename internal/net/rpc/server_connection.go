@@ -197,6 +197,8 @@ func (c *serverConnection) receiveRequest(header frameHeader) error {
 		call.releaseQuota()
 		return err
 	}
+	c.arrivingCallID.Store(header.callID)
+	defer c.arrivingCallID.Store(0)
 	if call.body, err = c.reader.readBody(header); err == nil {
 		call.Context, err = c.registerCall(header.callID)
 	}

@@ -22,6 +22,8 @@ const (
 type serverLiveness struct {
 	isEstablished atomic.Bool
 	isReadingBody atomic.Bool
+	// arrivingCallID is that of the request whose body is being read, or 0.
+	arrivingCallID atomic.Uint64
 
 	// These fields belong to the reading goroutine. firstUnansweredTime is when
 	// it first received bytes after the socket's sendCount became lastSendCount.
@@ -34,6 +36,8 @@ type serverLiveness struct {
 	// progressReportTime is the time of the last report, at which the socket's receiveCount was reportedReceiveCount.
 	progressReportTime   time.Time
 	reportedReceiveCount uint64
+	// checkedCallID is the value of arrivingCallID at the last report.
+	checkedCallID uint64
 }
 
 // acknowledgeProgress sends a pong if bytes have arrived for a tickInterval
