@@ -34,3 +34,33 @@ In the run at 100 kB/s, the node recognized its slow link only after 17 s, so th
 **The ranges returned every 30 s.** The hold now doubles with each recurrence, up to an hour (`TestHoldDoublesForALinkThatIsSlowWheneverItsNodeLeads`). Probes that have waited behind other work [no longer count](../design/failure-detection.md).
 
 **Still open.** Those 6.3 s are mostly four probes that time out after 1 s each. By calculation, even four probes of 0.2 s, the end of the lent leases and the redirection exceed 2 s, and they would take any congestion of 0.8 s for a faulty link. That was not tried.
+
+## Under load
+
+One link at 8 Mbit/s, with small streams and large writes, still gave `EIO`. The causes came from the slow-request logs, a log of each probe and append, and the socket queues of `ss`.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| The node detected its link and still led. A transfer waited for its target's acknowledgement, which was queued behind that target's own appends. | Proposals took 40 s at a node with `nereid_link_slow` 1. | Acknowledgements use the control connection. A transfer that times out on a slow link steps down; the extra wait of 10 s is gone. In virtual time, 40.4 s became under 8 s. |
+| Throughput excused a probe. Its average outlasted the slowdown, and counted responses when they were queued. | Detection took 6 to 10 s, and now about 4 s. | Only scheduler delay excuses a probe. |
+| Raft repeated a probe of up to 1 MiB at each heartbeat response. | 4.6 MB were sent for an entry of 0.5 MB. | A repeated probe is empty. |
+| Sessions and new leaders waited behind the appends of other ranges. The planner's transfers to that node each cost an election. | One connection drained at 70 kB/s with over 1 MB queued. | During a backlog, small appends use a second connection, and transfers to the node are refused (`backlog.go`). |
+| Responses to canceled calls were still sent. | 31.5 MB in a test; now under 10. | They leave the queue. |
+| A timeout restarted only for the client's own requests. | `EIO` after 25 s behind replication, a revocation, a snapshot, a prober, a mutex or one upload. | A server reports the progress of each call (`rpc/queue_progress.go`), and a call that waits for another shares its progress (`clock.BeginCallWait`). |
+
+Each figure is one fault period of about 50 s on a shared machine. A row includes those above it.
+
+| Build | 7 nodes: errors, longest call | 3 nodes, a second one killed: errors |
+|---|---|---|
+| Before | 11, 42.6 s | 32 |
+| Empty probes; a slow commit is progress | 1, 54.6 s | 3 |
+| Step-down, acknowledgements, detection | 0, 7.9 s | 32 |
+| A slow acknowledgement is progress | | 15, 7, 27, 7 |
+| Backlog rules, probers and mutexes | 9 nodes: 0, 7.9 s | 0, 7 |
+| Snapshots and uploads | | 0, 0, 0 |
+
+**Wrong guesses.** `LinkMonitor` was only late. Counting commits as progress failed, because a follower that catches up commits nothing for 40 s. `outlierFactor` needed no change.
+
+**Rejected.** Suspending the timeout of every request at a reachable node: a request that waits for a lock of an unavailable range would never fail.
+
+**What remains.** With 3 nodes, the longest calls last the whole period, because TCP shares the link among some 20 connections and most carry bulk bytes. A stuck request in a range with slow commits fails only after those end. An append of 1 MiB must arrive within the timeout, which needs 42 kB/s on its connection. The delay of 0.2 s was tested only in virtual time.

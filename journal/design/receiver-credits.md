@@ -58,4 +58,4 @@ A node cannot tell its own slow link from several slow senders. A write waits up
 
 Each row is one run on a busy machine, with different slow nodes, so factor 2 is promising but unproven. An independent run with factor 8 had no error and 20.6 s. Factor 8 was not run on 7 nodes. `TestWriteAvoidsOneSlowLink` takes 4 s of virtual time, and 72 s without the rule.
 
-**Not fixed.** In the failed period on 7 nodes, metadata transactions went to the slow node throughout, so it had kept its leadership. The cause is not established. `LinkMonitor` subtracts queue time from its probes, which may hide a slow link under load. A reader behind a recall still has a plain timeout of 25 s. Three nodes with one slow and one killed give `EIO`, in the release too.
+The errors on 7 and 3 nodes had [other causes](../bugs/t113-slow-node-keeps-leading.md#under-load).
