@@ -97,10 +97,14 @@ func runSlowCatchUp(t *testing.T, failedOffset int) {
 		leaderIndex := cluster.WaitForLeader(fs.RootInode)
 		defer cluster.limitBandwidth((leaderIndex+1)%3, 100_000)()
 		// The other follower commits these entries. The slow one needs 40 s for them.
-		for range 80 {
-			cluster.putRootValue("key", 50_000)
+		for index := range 80 {
+			cluster.putRootValue(fmt.Sprint("key", index), 50_000)
 		}
 		cluster.CrashNode((leaderIndex + failedOffset) % 3)
+		if failedOffset == 0 { // A late election makes the call wait for a prober.
+			cluster.Network.Partition([]string{cluster.GetNodeName((leaderIndex + 1) % 3)}, []string{cluster.GetNodeName((leaderIndex + 2) % 3)})
+			time.AfterFunc(5*time.Second, cluster.Heal)
+		}
 		cluster.putRootValue("key", 1)
 	})
 }

@@ -33,7 +33,7 @@
 //
 // A connection that has been reset only at the server fails with its next packet, which is a ping,
 // or a TCP keepalive probe during the handshake. A connection whose packets are dropped closes
-// after 5 s, even if the peer answers on other connections.
+// after detector.FailureTimeout, which its own wait can raise to about 30 s.
 //
 // A connection whose calls are all long polls expects an answer only every 2 s, which
 // adds that time to the detection until any other frame is sent to the peer.
