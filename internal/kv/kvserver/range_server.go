@@ -75,8 +75,7 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*m
 		// An abandoned proposal may still apply, and no lease may be granted until it has.
 		ctx = context.WithoutCancel(ctx)
 	}
-	timestamp, offset := r.store.clock.readTimestamp()
-	command.Timestamp, command.TimestampOffset = timestamp+1, offset
+	r.store.barriers.assignTimestamp(ctx, r.store.clock, command)
 	command.ProposerId = r.store.attempts.senderID
 	command.CostLimit = CostLimit
 	encoded, err := command.MarshalVT()
