@@ -134,6 +134,7 @@ func (f *FileSystem) renewSession(ctx context.Context, expiredID uint64) error {
 		return err
 	}
 	f.session.id.Store(sessionID)
+	f.dropAttachedPages()
 	f.logger.Warn("the session expired, so its locks are lost, and its open unlinked files may be too",
 		"expired_session", expiredID, "new_session", sessionID)
 	return nil

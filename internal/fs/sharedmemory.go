@@ -3,13 +3,14 @@ package fs
 // Each client has its own copy of the pages of a mapped file, so the users of only one copy may hold record locks.
 // The lock table names that copy in a claim. A lock call of an owner with a writable mapping makes the claim.
 //
-// An attachment (Lock.IsAttachment) precedes its mapping, and its owner may never lock again. Nothing reports the
+// The owner of an attachment (Lock.IsAttachment) may map the file later, and never lock again. Nothing reports the
 // mapping or its use of a cached page. The invariant therefore depends on neither: a client that holds an attachment
 // has the claim, or has read no page of the file. Whichever of the lock call and the page read is later makes the claim.
+//
+// Such an owner would also never notice the end of its session. That drops the pages, and fails later page reads.
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -24,9 +25,10 @@ const minLMDBLockFileSize = 192
 
 // sharedMemoryState is the part of openInode that orders its attachments and page reads.
 type sharedMemoryState struct {
-	hasPageReads bool
-	// deferredMappingID, if not 0, is the Lock.MappingID of the attachments that have left the claim to a page read.
-	deferredMappingID uint64
+	// pageCache is nil before the first page read.
+	pageCache Cache
+	// mappingID is 0 before the first attempt of an attachment, and then its Lock.MappingID.
+	mappingID uint64
 }
 
 // admitMappingUser returns table with the claim that lock needs, or ENOLCK. request has no conflict in table.
@@ -35,7 +37,7 @@ func (file *File) admitMappingUser(a *attempt, table locktable.Table, request lo
 		return table, nil
 	}
 	needsClaim := !lock.IsMappingPending
-	if lock.IsMappingPending && lock.IsAttachment {
+	if lock.IsAttachment {
 		if needsClaim, err = file.beginAttachment(a, lock); err != nil {
 			return nil, err
 		}
@@ -52,7 +54,7 @@ func (file *File) admitMappingUser(a *attempt, table locktable.Table, request lo
 // beginAttachment reports whether lock must make the claim itself. The caller holds the inode's semaphore,
 // so a page read that this call misses waits for the outcome of lock.
 func (file *File) beginAttachment(a *attempt, lock Lock) (needsClaim bool, _ error) {
-	if !file.fileSystem.openTable.deferClaim(file.open, lock.MappingID) {
+	if hasPageReads := file.fileSystem.openTable.recordAttachment(file.open, lock.MappingID); hasPageReads || !lock.IsMappingPending {
 		return true, nil
 	}
 	// A refused page read gives SIGBUS. LMDB always maps the file after its lock of byte 0, so it is refused earlier.
@@ -62,47 +64,39 @@ func (file *File) beginAttachment(a *attempt, lock Lock) (needsClaim bool, _ err
 	return a.isStatFieldWithin(file.GetInode(), wire.ExtentFieldLength, minLMDBLockFileSize, math.MaxInt64)
 }
 
-// AdmitPageRead precedes each read of a page that a mapping can use, whichever process asks for it.
-// It fails with ENOLCK if this client holds an attachment and the users of another copy have the claim,
-// and with ErrSessionExpired if file has lost an attachment before it had the claim.
-func (file *File) AdmitPageRead(ctx context.Context) error {
+// AdmitPageRead precedes each read of a page into pageCache, which the mappings of all processes share. If this client holds an
+// attachment, it fails with ENOLCK while another copy has the claim. If it has lost one, it fails with ErrSessionExpired until that file is closed.
+func (file *File) AdmitPageRead(ctx context.Context, pageCache Cache) error {
 	f := file.fileSystem
-	mappingID := f.openTable.recordPageRead(file.open)
+	mappingID := f.openTable.recordPageRead(file.open, pageCache)
 	if mappingID == 0 {
 		return nil
 	}
 	ctx, cancel := detachFromCall(ctx)
 	defer cancel()
 	return file.open.runExclusively(ctx, func(ctx context.Context) error {
-		holders, sessionID := f.openTable.listAttachments(file.open), f.session.id.Load()
-		isLost := func(holder lockHolder) bool { return holder.owner.SessionID != sessionID }
-		if err := file.claimForHolders(ctx, holders, sessionID, mappingID); errors.Is(err, ErrSessionExpired) {
-			sessionID = 0 // Every attachment has been lost.
-		} else if err != nil {
-			return err
+		owners, sessionID := f.openTable.listAttachedOwners(file.open), f.session.id.Load()
+		if len(owners) == 0 {
+			return nil
 		}
-		if slices.ContainsFunc(holders, func(holder lockHolder) bool { return holder.file == file && isLost(holder) }) {
+		if slices.ContainsFunc(owners, func(owner locktable.Owner) bool { return owner.SessionID != sessionID }) {
 			return ErrSessionExpired
 		}
-		if !slices.ContainsFunc(holders, isLost) {
-			f.openTable.finishDeferredClaim(file.open)
-		}
-		return nil
+		_, _, err := f.updateOwnLocks(ctx, file.open, sessionID, func(_ *attempt, table locktable.Table) (locktable.Table, error) {
+			if !slices.ContainsFunc(owners, table.HasOwner) {
+				return table, nil
+			}
+			return file.claimMapping(table, sessionID, mappingID)
+		})
+		return err
 	})
 }
 
-// claimForHolders claims mappingID if any of holders still has a lock in sessionID. It needs the inode's semaphore.
-func (file *File) claimForHolders(ctx context.Context, holders []lockHolder, sessionID, mappingID uint64) error {
-	if !slices.ContainsFunc(holders, func(holder lockHolder) bool { return holder.owner.SessionID == sessionID }) {
-		return nil
+// dropAttachedPages follows the replacement of an expired session.
+func (f *FileSystem) dropAttachedPages() {
+	for _, pageCache := range f.openTable.listAttachedCaches() {
+		pageCache.Expire()
 	}
-	_, _, err := file.fileSystem.updateOwnLocks(ctx, file.open, sessionID, func(_ *attempt, table locktable.Table) (locktable.Table, error) {
-		if !slices.ContainsFunc(holders, func(holder lockHolder) bool { return table.HasOwner(holder.owner) }) {
-			return table, nil
-		}
-		return file.claimMapping(table, sessionID, mappingID)
-	})
-	return err
 }
 
 func (file *File) claimMapping(table locktable.Table, sessionID, mappingID uint64) (locktable.Table, error) {
@@ -117,32 +111,39 @@ func (file *File) newMappingConflict() error {
 	return fmt.Errorf("inode %#x is locked as shared memory elsewhere: %w", file.GetInode(), syscall.ENOLCK)
 }
 
-// deferClaim leaves the claim of mappingID to the first page read, or reports false if that has begun.
-func (t *openTable) deferClaim(open *openInode, mappingID uint64) bool {
+func (t *openTable) recordAttachment(open *openInode, mappingID uint64) (hasPageReads bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !open.sharedMemory.hasPageReads {
-		open.sharedMemory.deferredMappingID = mappingID
+	open.sharedMemory.mappingID = mappingID
+	return open.sharedMemory.pageCache != nil
+}
+
+func (t *openTable) recordPageRead(open *openInode, pageCache Cache) (mappingID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.sharedMemory.pageCache = pageCache
+	return open.sharedMemory.mappingID
+}
+
+// listAttachedOwners includes the owners whose session has ended.
+func (t *openTable) listAttachedOwners(open *openInode) (owners []locktable.Owner) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, holder := range open.holders {
+		if holder.isAttached {
+			owners = append(owners, holder.owner)
+		}
 	}
-	return !open.sharedMemory.hasPageReads
+	return owners
 }
 
-// recordPageRead returns the mapping whose claim has been deferred, or 0.
-func (t *openTable) recordPageRead(open *openInode) (mappingID uint64) {
+func (t *openTable) listAttachedCaches() (pageCaches []Cache) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	open.sharedMemory.hasPageReads = true
-	return open.sharedMemory.deferredMappingID
-}
-
-func (t *openTable) finishDeferredClaim(open *openInode) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	open.sharedMemory.deferredMappingID = 0
-}
-
-func (t *openTable) listAttachments(open *openInode) []lockHolder {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(open.holders), func(holder lockHolder) bool { return !holder.isAttached })
+	for _, open := range t.inodes {
+		if open.sharedMemory.pageCache != nil && slices.ContainsFunc(open.holders, func(holder lockHolder) bool { return holder.isAttached }) {
+			pageCaches = append(pageCaches, open.sharedMemory.pageCache)
+		}
+	}
+	return pageCaches
 }

@@ -3,6 +3,7 @@ package fs_test
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -10,6 +11,13 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
+
+type expiryRecorder struct {
+	fs.Cache
+	hasExpired atomic.Bool
+}
+
+func (r *expiryRecorder) Expire() { r.hasExpired.Store(true) }
 
 func makeAttachment() fs.Lock {
 	lock := makeRecordLock(fs.LockRead, 1, 0, 99)
@@ -24,7 +32,7 @@ func TestAttachmentAndConcurrentPageReadDoNotBothSucceed(t *testing.T) {
 			path := fmt.Sprint(round)
 			clients[0].writeFile(path, []byte{0})
 			claimant, file := clients[0].openFile(path), clients[1].openFile(path)
-			require.NoError(t, claimant.AdmitPageRead(t.Context()))
+			require.NoError(t, claimant.AdmitPageRead(t.Context(), &expiryRecorder{}))
 			// The locks do not overlap, so only a claim is refused.
 			otherBytes := makeAttachment()
 			otherBytes.FirstOffset, otherBytes.LastOffset = 100, 100
@@ -34,7 +42,7 @@ func TestAttachmentAndConcurrentPageReadDoNotBothSucceed(t *testing.T) {
 				if index == round%2 {
 					lockError = file.SetLock(t.Context(), makeAttachment(), false)
 				} else {
-					readError = file.AdmitPageRead(t.Context())
+					readError = file.AdmitPageRead(t.Context(), &expiryRecorder{})
 				}
 			})
 			require.ErrorIs(t, errors.Join(lockError, readError), syscall.ENOLCK)
@@ -43,16 +51,20 @@ func TestAttachmentAndConcurrentPageReadDoNotBothSucceed(t *testing.T) {
 	})
 }
 
-func TestLostAttachmentFailsOnlyThePageReadsOfItsFile(t *testing.T) {
+func TestLostAttachmentDropsAndRefusesPagesUntilItsFileIsClosed(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		client := cluster.openClient()
+		client, pageCache := cluster.openClient(), &expiryRecorder{}
 		client.writeFile("file", []byte{0})
-		attached := client.openFile("file")
+		attached, other := client.openFile("file"), client.openFile("file")
 		require.NoError(t, attached.SetLock(t.Context(), makeAttachment(), false))
+		require.NoError(t, attached.AdmitPageRead(t.Context(), pageCache))
 		cluster.Network.Isolate(client.process.Name)
 		cluster.WaitUntil("the session is removed", func() bool { return cluster.countSessionKeys() == 0 })
 		cluster.Heal()
-		require.NoError(t, client.openFile("file").AdmitPageRead(t.Context()))
-		require.ErrorIs(t, attached.AdmitPageRead(t.Context()), fs.ErrSessionExpired)
+		require.ErrorIs(t, attached.AdmitPageRead(t.Context(), pageCache), fs.ErrSessionExpired)
+		cluster.WaitUntil("the pages are dropped", pageCache.hasExpired.Load)
+		require.ErrorIs(t, other.AdmitPageRead(t.Context(), pageCache), fs.ErrSessionExpired)
+		require.NoError(t, attached.Close(t.Context()))
+		require.NoError(t, other.AdmitPageRead(t.Context(), pageCache))
 	})
 }

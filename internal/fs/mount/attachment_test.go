@@ -1,11 +1,23 @@
 package mount_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/locktable"
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 const writableProtection = unix.PROT_READ | unix.PROT_WRITE
@@ -141,5 +153,49 @@ func TestReadersShareLocksAcrossMounts(t *testing.T) {
 			require.NoError(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
 			require.NoError(t, loadFromNewMapping(t, descriptor, unix.PROT_READ))
 		}
+	})
+}
+
+// endLockSession ends the session that has the first lock of inode, as a long outage would.
+func endLockSession(ctx context.Context, store *kvclient.Client, inode uint64) error {
+	value, err := store.Get(ctx, inode, schema.LockTableKey())
+	if err != nil {
+		return err
+	}
+	table, err := locktable.Decode(value.GetData())
+	if err != nil {
+		return err
+	}
+	sessionID := table[0].Owner.SessionID
+	return getError(store.CommitIdempotent(ctx, kvclient.Delete(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID))))
+}
+
+// LMDB commits to another file and makes no further lock call, so only its mapping can stop it.
+// The faults are made by another process: a failed one is repeated under the mmap_lock, which the mount can need.
+func TestLostSharedLockFailsFaultsOfItsSharedMemory(t *testing.T) {
+	requireWritableMappings(t)
+	endSession := func(ctx context.Context, cluster *testcluster.Cluster, _ []string) {
+		client := cluster.StartClient()
+		fileSystem := openFileSystemOn(t, client)
+		for clock.Sleep(ctx, 10*time.Millisecond) {
+			if file, _, err := fileSystem.OpenPath(ctx, fs.Credentials{}, "/attached", unix.O_RDONLY, 0); err == nil {
+				assert.NoError(t, endLockSession(t.Context(), client.KV, file.GetInode()))
+				return
+			}
+		}
+	}
+	runOnMountsWithFaults(t, mount.Start, endSession, func(mounts mountPair) {
+		path := mounts[0] + "/file"
+		writeFile(t, path, make([]byte, 8192))
+		descriptor := openFile(t, path, unix.O_RDWR)
+		require.NoError(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1))
+		mapping := mapFile(t, descriptor, 1, writableProtection, unix.MAP_SHARED)
+		mapping[0] = 1
+		require.NoError(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
+
+		require.NoError(t, unix.Link(path, mounts[0]+"/attached"))
+		output := openFile(t, t.TempDir()+"/output", unix.O_WRONLY|unix.O_CREAT)
+		waitUntil(t, "a fault fails", func() bool { return errors.Is(getError(unix.Pwrite(output, mapping, 0)), unix.EFAULT) })
+		require.ErrorIs(t, loadFromNewMapping(t, openFile(t, path, unix.O_RDONLY), unix.PROT_READ), unix.EFAULT)
 	})
 }

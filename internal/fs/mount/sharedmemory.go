@@ -41,8 +41,9 @@ func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandl
 		lock.MappingID = handle.node.Inode
 	} else if handle.flags&unix.O_ACCMODE == unix.O_RDWR && handle.mapping != nil {
 		// mmap sends no request, and a page fault can only fail with SIGBUS.
-		lock.MappingID, lock.IsMappingPending, lock.IsAttachment = handle.node.Inode, true, handle.attachment.isAttachment(lock)
+		lock.MappingID, lock.IsMappingPending = handle.node.Inode, true
 	}
+	lock.IsAttachment = handle.attachment.isAttachment(lock)
 	err := handle.file.SetLock(ctx, lock, waits)
 	handle.attachment.recordLockCall(lock, err)
 	// The stores are lost whether or not the lock stays, and most programs ignore the result of an unlock.

@@ -22,9 +22,6 @@ func (b backingFile) readPages(ctx context.Context, destination []byte, offset i
 		source = b.handle.request.File
 	}
 	if err == nil {
-		err = source.AdmitPageRead(ctx)
-	}
-	if err == nil {
 		err = f.waitForCopySpace()
 	}
 	for isAccepted := false; err == nil && !isAccepted; {
@@ -59,6 +56,9 @@ func (f *mappedFile) recordPageRead(endOffset int64) (*fs.CacheSet, error) {
 
 // attemptRead fills destination, and reports false if a drop has skipped read meanwhile.
 func (f *mappedFile) attemptRead(ctx context.Context, read *pagereads.Read, source *fs.File, destination []byte, offset int64) (isAccepted bool, _ error) {
+	if err := source.AdmitPageRead(ctx, f); err != nil {
+		return false, err
+	}
 	endOffset := offset + int64(len(destination))
 	if err := f.waitForCommits(ctx, pagereads.Interval{Offset: offset, EndOffset: endOffset}); err != nil {
 		return false, err
