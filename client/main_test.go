@@ -20,6 +20,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
+var administratorConfig config.Client
+
 // TestMain runs the tests and the examples against three nodes on loopback, which NEREID_CONFIG names.
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "nereid-client")
@@ -71,6 +73,8 @@ func initializeCluster(authority certificate.Authority, directory string, addres
 	defer cancel()
 	exitOnError(node.InitializeWithLayout(ctx, rpcClient, addresses, node.Layout{MetadataRangeCount: 4, DataRangeCount: 4}))
 	exitOnError(issueCredential(authority, certificate.RoleWorker).Save(filepath.Join(directory, config.CredentialFileName)))
+	administratorConfig = config.Client{Addresses: addresses, CredentialPath: filepath.Join(directory, "admin.pem")}
+	exitOnError(issueCredential(authority, certificate.RoleAdmin).Save(administratorConfig.CredentialPath))
 	configPath := filepath.Join(directory, "client.toml")
 	exitOnError(config.WriteTOML(configPath, config.Client{Addresses: addresses}))
 	exitOnError(os.Setenv(config.PathVariable, configPath))

@@ -36,7 +36,8 @@ func newCopyCommand() *cobra.Command {
 local file. If DESTINATION is a directory, the copy gets the name of SOURCE.
 
 The destination appears atomically, with the permissions of the source less the
-umask. A source in the cluster is read from one snapshot.
+umask. A source in the cluster is read at one instant, and may be in
+DIRECTORY/.snapshots/NAME.
 
 With -r, DESTINATION becomes a copy of the tree SOURCE, whether it exists or not.
 If it ends in a slash, the copy is made inside it. A repeated copy resumes.`,
@@ -144,7 +145,7 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 
 func (l location) openFile(ctx context.Context, cluster *client.Client) (fs.File, error) {
 	if l.isCluster {
-		return cluster.Open(ctx, l.path)
+		return cluster.OpenVersion(ctx, l.path)
 	}
 	return os.Open(l.path)
 }

@@ -62,6 +62,7 @@ func newRootCommand() *cobra.Command {
 		newTopCommand(),
 		newInfoCommand(),
 		newFsckCommand(),
+		newSnapshotCommand(),
 		newCopyCommand(),
 		newRemoveCommand(),
 		newWriteCommand(),

@@ -16,6 +16,7 @@ type mountOptions struct {
 	connection      connectionOptions
 	flags           fusedev.Flags
 	allowSplitCalls bool
+	snapshotName    string
 }
 
 func newMountCommand() *cobra.Command {
@@ -26,8 +27,15 @@ func newMountCommand() *cobra.Command {
 		Long: `Mount the filesystem and serve it in the foreground, until it is unmounted or
 the process receives SIGINT or SIGTERM.`,
 		Args: cobra.ExactArgs(1),
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("snapshot") && options.snapshotName == "" {
+				return errors.New("--snapshot is empty")
+			}
+			return nil
+		},
 		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runMount(ctx, options, arguments[0]) }),
 	}
+	command.Flags().StringVar(&options.snapshotName, "snapshot", "", "mount the snapshot `NAME`, read-only, instead of the live filesystem")
 	command.Flags().BoolVar(&options.flags.IsReadOnly, "read-only", false, "refuse every change through this mount")
 	command.Flags().BoolVar(&options.flags.ForbidsExecution, "no-exec", false, "refuse to execute programs from this mount")
 	command.Flags().BoolVar(&options.allowSplitCalls, "allow-split-calls", false,
@@ -61,6 +69,7 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	mounted, err := mount.Start(ctx, mount.Config{
 		FileSystem:      session.FileSystem,
 		MountPoint:      mountPoint,
+		SnapshotName:    options.snapshotName,
 		Flags:           options.flags,
 		AllowSplitCalls: options.allowSplitCalls,
 		Logger:          daemon.logger,

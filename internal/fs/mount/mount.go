@@ -22,7 +22,9 @@ type Config struct {
 	FileSystem *fs.FileSystem
 	// MountPoint is an existing directory. A stale Nereid mount on it is replaced.
 	MountPoint string
-	// Flags are those of the kernel's mount. A read-only FileSystem implies IsReadOnly.
+	// SnapshotName, if not empty, selects a snapshot to mount instead of the live filesystem.
+	SnapshotName string
+	// Flags are those of the kernel's mount. A snapshot or a read-only FileSystem implies IsReadOnly.
 	Flags fusedev.Flags
 	// AllowSplitCalls serves the callers that the mount cannot inspect, such as those outside its PID namespace,
 	// and AIO and io_uring calls above 32 MiB. It is off by default because such reads and writes,
@@ -67,6 +69,10 @@ func startMount(
 	if _, err := config.FileSystem.GetAttributes(ctx, fs.RootInode); err != nil {
 		return nil, fmt.Errorf("read the root directory: %w", err)
 	}
+	snapshotRoot, err := openSnapshotRoot(ctx, config)
+	if err != nil {
+		return nil, err
+	}
 	kernel, err := probeKernel(config.Logger)
 	if err != nil {
 		return nil, err
@@ -75,7 +81,7 @@ func startMount(
 		return nil, errors.New("this kernel does not raise a cached file size on FUSE_NOTIFY_STORE, so sendfile and asynchronous reads would end early")
 	}
 
-	config.Flags.IsReadOnly = config.Flags.IsReadOnly || config.FileSystem.IsReadOnly()
+	config.Flags.IsReadOnly = config.Flags.IsReadOnly || config.FileSystem.IsReadOnly() || snapshotRoot != nil
 	gate, err := readgate.New(config.Logger)
 	if err != nil {
 		return nil, err
@@ -90,7 +96,7 @@ func startMount(
 	}
 	caller.RecordMount(connection.GetDevice())
 	server := newServer(config, connection, gate, kernel)
-	return startServing(server, wrapHandler(server))
+	return startServing(server, wrapHandler(server.addSnapshots(snapshotRoot)))
 }
 
 // startServing passes the requests of the connection of server to handler.

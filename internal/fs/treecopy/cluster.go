@@ -16,14 +16,17 @@ type Cluster struct {
 	Credentials fs.Credentials
 }
 
-// OpenSource returns the location of path. It follows a symbolic link.
+// OpenSource returns the location of path, which may lead into a snapshot. It follows a symbolic link.
 func (c Cluster) OpenSource(ctx context.Context, path string) (Location, error) {
-	attributes, err := c.FileSystem.ResolvePath(ctx, c.Credentials, path, true)
+	snapshot, attributes, err := c.FileSystem.ResolveSnapshotPath(ctx, c.Credentials, path, true)
 	if err != nil {
 		return Location{}, err
 	}
 	// The methods that take an entry need only its inode.
 	location := Location{parent: liveDirectory{Cluster: c}, resolved: &entry{Attributes: attributes}}
+	if snapshot != nil {
+		location.parent = snapshotDirectory{snapshot: snapshot, credentials: c.Credentials}
+	}
 	if attributes.IsDirectory() {
 		location.name = "."
 	}
@@ -32,8 +35,10 @@ func (c Cluster) OpenSource(ctx context.Context, path string) (Location, error) 
 
 // OpenDestination returns the location of path, which need not exist. It follows a symbolic link to a directory.
 func (c Cluster) OpenDestination(ctx context.Context, path string) (Location, error) {
-	attributes, err := c.FileSystem.ResolvePath(ctx, c.Credentials, path, true)
+	snapshot, attributes, err := c.FileSystem.ResolveSnapshotPath(ctx, c.Credentials, path, true)
 	switch {
+	case snapshot != nil:
+		return Location{}, syscall.EROFS
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return Location{}, err
 	case err == nil && attributes.IsDirectory():

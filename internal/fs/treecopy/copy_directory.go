@@ -44,7 +44,7 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 // isDestinationRoot also recognizes a directory that one side reaches through a mount, by its birth time.
 func (c *copier) isDestinationRoot(t task) bool {
 	root := c.destinationRoot
-	if root == nil {
+	if _, isSnapshot := t.sourceParent.(snapshotDirectory); isSnapshot || root == nil {
 		return false
 	}
 	return root.getFileID() == t.source.getFileID() || root.Inode == t.source.Inode && root.Inode > fs.RootInode &&

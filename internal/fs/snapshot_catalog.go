@@ -1,0 +1,71 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
+)
+
+// SnapshotDirectoryName is the unlisted name under which a directory offers its versions, unless an entry has that name.
+const SnapshotDirectoryName = ".snapshots"
+
+// ErrSnapshotDamaged reports a read of a range whose recovery has lost the versions of the snapshot.
+var ErrSnapshotDamaged = kvclient.ErrNamedSnapshotDamaged
+
+// ListSnapshots returns the snapshots that have been created and not deleted, the oldest first.
+func (f *FileSystem) ListSnapshots(ctx context.Context) (snapshots []*Snapshot, _ error) {
+	records, err := namedsnapshot.NewCatalog(f.kv).List(ctx)
+	for _, record := range records {
+		if record.IsReadable() {
+			snapshots = append(snapshots, &Snapshot{
+				Name: record.Name, CreationTime: time.Unix(0, record.CreationTime), Timestamp: record.Timestamp,
+				readStore: kvclient.NewNamedSnapshotReader(f.kv, record.Timestamp), content: f.content,
+			})
+		}
+	}
+	return snapshots, err
+}
+
+// OpenSnapshot returns the snapshot with name, or ENOENT.
+func (f *FileSystem) OpenSnapshot(ctx context.Context, name string) (*Snapshot, error) {
+	snapshots, err := f.ListSnapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(snapshots, func(snapshot *Snapshot) bool { return snapshot.Name == name }); index >= 0 {
+		return snapshots[index], nil
+	}
+	return nil, fmt.Errorf("snapshot %q: %w", name, syscall.ENOENT)
+}
+
+// ResolveSnapshotPath is ResolvePath that also follows DIRECTORY/.snapshots/NAME, as a mount does. The Snapshot is nil for a live inode.
+func (f *FileSystem) ResolveSnapshotPath(ctx context.Context, credentials Credentials, path string, followsSymlink bool) (*Snapshot, *Attributes, error) {
+	walk, err := f.walkPath(ctx, credentials, path, followsSymlink)
+	if !errors.Is(err, syscall.ENOENT) || walk.name != SnapshotDirectoryName || len(walk.names) == 0 {
+		return nil, walk.attributes, err
+	}
+	snapshot, err := f.OpenSnapshot(ctx, walk.names[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	directory, err := snapshot.GetAttributes(ctx, walk.parent)
+	if err != nil {
+		return nil, nil, err
+	}
+	ancestors, err := snapshot.ListAncestors(ctx, directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := credentials.CheckAccess(MayExecute, ancestors...); err != nil {
+		return nil, nil, err
+	}
+	walk.inode, walk.names = directory.Inode, walk.names[1:]
+	attributes, err := snapshot.runWalk(ctx, walk)
+	return snapshot, attributes, err
+}

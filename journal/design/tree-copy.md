@@ -1,0 +1,27 @@
+# Copying and removing trees
+
+Through a mount, `rsync -a` makes about six commits in sequence for each small file, and `rm -r` one.
+
+## Measurements
+
+Three nodes on one heavily loaded machine, files of 4 KiB in directories of 100, one run each. Only the ratios mean something. The two changes of each command were not measured separately.
+
+| Command | Files | Files/s |
+|---|---|---|
+| `rsync -a` into a mount | 2,000 | 31 |
+| `nereid cp -r`, in | 20,000 | 3,050 |
+| The same again, which skips all | 20,000 | 13,100 |
+| `nereid cp -r`, out, with a sync for each file | 20,000 | 1,800 |
+| `rm -r` on a mount | 2,000 | 257 |
+| `nereid rm -r` | 20,000 | 29,800 |
+
+A file of 500 MiB took 1.08 s with `-r`, and 1.04 s without.
+
+## Decisions
+
+- **A file of up to 32 KiB is one transaction** with its entry, bytes and metadata. A larger one is completed without a name and then linked. Inline bytes above that size must be able to turn to staging when a range is busy.
+- **The destination names the copy.** With the rule of `cp`, a repeated copy would find the directory of its first run, and copy into that.
+- **`--update` has the meaning of `cp`.** The alternative was to overwrite nothing without it. Someone who knows the flag would then lose newer files by passing it.
+- **Each shard corrects each directory after its own last change.** The first version then verified the modification time, and failed when another shard had just added an entry. That shard corrects the directory later, so the check omits the time.
+- **Local calls go through descriptors,** because root copies trees that users can change meanwhile.
+- **A removal unlinks 64 names in a transaction.** After a refusal it repeats them singly, so that one sticky entry spares no others.
