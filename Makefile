@@ -39,7 +39,8 @@ SEED ?= 1
 # CUT_LINKS=1 adds cuts of single links to the faults. OVERLOAD=1 overloads unequal nodes tenfold instead.
 soak: build
 	$(if $(CUT_LINKS)$(OVERLOAD),unshare --net) go test -count=1 -timeout 0 -v -run TestSoak ./internal/verify/soak -soak.strict \
-		$(if $(CUT_LINKS),-soak.cut-links) $(if $(OVERLOAD),-soak.overload) -soak.binary "$(CURDIR)/bin/nereid" -soak.duration $(DURATION) -soak.seed $(SEED)
+		$(if $(CUT_LINKS),-soak.cut-links) $(if $(OVERLOAD),-soak.overload) $(if $(SNAPSHOTS),-soak.snapshots) \
+		-soak.binary "$(CURDIR)/bin/nereid" -soak.duration $(DURATION) -soak.seed $(SEED)
 
 SEED_COUNT ?= 5000
 SIMULATE := go run ./internal/verify/simulation/simulate

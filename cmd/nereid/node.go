@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/config"
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/cluster/node"
@@ -34,6 +36,9 @@ type nodeOptions struct {
 	node           node.Config
 	configPath     string
 	credentialPath string
+	// maxClockSkew bounds a random offset of the wall clock. Only the soak sets it, because
+	// the processes of one machine share a clock. See journal/design/snapshot-access.md.
+	maxClockSkew time.Duration
 }
 
 func newNodeCommand() *cobra.Command {
@@ -78,6 +83,8 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	addSizeFlagWithMinimum(flags, &o.node.CapacityBytes, "capacity", 0, minCapacityBytes, "disk space that the node may use (default: the whole filesystem)")
 	addSizeFlagWithMinimum(flags, &o.node.CacheBytes, "cache-size", 0, engine.MinCacheBytes, "memory for cached keys (default: automatic)")
 	addSizeFlagWithMinimum(flags, &o.node.SplitBytes, "split-size", 0, minSplitBytes, "size at which a range splits (default: automatic)")
+	addDurationFlag(flags, &o.maxClockSkew, "simulated-clock-skew", 0, "for tests, the bound of a random offset of the clock")
+	cobra.CheckErr(flags.MarkHidden("simulated-clock-skew"))
 	o.daemon.addFlags(flags, defaultNodeMemoryTarget)
 }
 
@@ -105,6 +112,7 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 		return err
 	}
 	nodeConfig := options.node
+	nodeConfig.Clock = clock.WithWallOffset(clock.NewSystem(), rand.N(2*options.maxClockSkew+1)-options.maxClockSkew)
 	credentialPath := cmp.Or(options.credentialPath, filepath.Join(filepath.Dir(options.configPath), config.CredentialFileName))
 	nodeConfig.MarkerDirectory = cmp.Or(nodeConfig.MarkerDirectory, filepath.Join(filepath.Dir(credentialPath), defaultMarkerDirectoryName))
 	if nodeConfig.Credential, err = certificate.LoadCredential(credentialPath); err != nil {

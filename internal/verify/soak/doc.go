@@ -59,6 +59,8 @@
 //	A renamed result is complete at once       handoffRound.verify, during and after the rename
 //	Locks exclude across mounts, and a         CheckCounter, with flock and OFD locks
 //	holder that lost its lock is fenced
+//	A snapshot is the whole filesystem at one  With -soak.snapshots: one read of the whole tree
+//	instant, and never changes                 in CheckTree; CheckSequenceSnapshot
 //	Never divergent: EIO without a majority    checkProbe; the clients of an isolated mount stay
 //	                                           in the histories
 //	No call hangs, no process crashes, and     hangTimeout, the logs of the processes, and
@@ -93,5 +95,5 @@
 //
 // SIGKILL keeps the page cache, so a missing sync goes unnoticed; that needs a
 // power loss. Nor does the check cover corrupt, full or outdated disks, clock
-// faults, mappings, permissions or extended attributes.
+// faults other than the offsets of -soak.snapshots, mappings, permissions or extended attributes.
 package soak

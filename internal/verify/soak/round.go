@@ -40,6 +40,8 @@ type round struct {
 	lastWriteID     atomic.Uint32
 	// hasViolation keeps the directory for inspection.
 	hasViolation atomic.Bool
+	// cleanups precede the removal of the directory.
+	cleanups []func()
 }
 
 // outcome is what a workload leaves behind.
@@ -174,5 +176,8 @@ func (r *round) verifyOutcome(workloadName string, result outcome) (finish func(
 }
 
 func (r *round) remove() {
+	for _, cleanup := range r.cleanups {
+		cleanup()
+	}
 	r.retry(func(c *client) bool { return os.RemoveAll(c.getPath("")) == nil })
 }

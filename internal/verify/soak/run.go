@@ -35,6 +35,8 @@ type Config struct {
 	// IsOverloaded limits the nodes' processor time and links, and replaces the workloads and faults
 	// with those of applyOverload. It needs a new network namespace, the programs ip and tc, and the cgroup CPU controller.
 	IsOverloaded bool
+	// TakesSnapshots adds snapshotWorkloads, and skews the clock of each node. The faults of Seed stay the same.
+	TakesSnapshots bool
 	// ChecksSpace waits for reclamation at the end, which takes a minute or two.
 	ChecksSpace bool
 	Logger      *slog.Logger
@@ -52,7 +54,7 @@ type run struct {
 	load, retention, lifetime context.Context
 	abort                     context.CancelCauseFunc
 
-	retainedBytes *semaphore.Weighted
+	retainedBytes, retainedSnapshots *semaphore.Weighted
 	// rateFactor scales the rates of the workloads.
 	rateFactor float64
 	// finalSpread is the time over which the rounds that are retained at the end are verified.
@@ -67,16 +69,17 @@ type run struct {
 //
 // Run sets the umask of the process to 0, and must run as root.
 func Run(ctx context.Context, config Config) (*Report, error) {
-	if config.CutsLinks && config.IsOverloaded {
-		return newReport(config.Directory), errors.New("a run cannot have both CutsLinks and IsOverloaded")
+	if (config.CutsLinks || config.TakesSnapshots) && config.IsOverloaded {
+		return newReport(config.Directory), errors.New("a run with IsOverloaded cannot have CutsLinks or TakesSnapshots")
 	}
 	unix.Umask(0)
 	r := &run{
-		config:        config,
-		cluster:       &cluster{Cluster: clusterdriver.Cluster{BinaryPath: config.BinaryPath, Directory: filepath.Join(config.Directory, "cluster")}},
-		report:        newReport(config.Directory),
-		rateFactor:    1,
-		retainedBytes: semaphore.NewWeighted(maxRetainedBytes),
+		config:            config,
+		cluster:           &cluster{Cluster: clusterdriver.Cluster{BinaryPath: config.BinaryPath, Directory: filepath.Join(config.Directory, "cluster")}},
+		report:            newReport(config.Directory),
+		rateFactor:        1,
+		retainedBytes:     semaphore.NewWeighted(maxRetainedBytes),
+		retainedSnapshots: semaphore.NewWeighted(maxRetainedSnapshotCount),
 	}
 	r.lifetime, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
@@ -87,6 +90,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		r.cluster.hasFirewall = true
 	}
 	nodeCount, flags := initialNodeCount, churnFlags
+	if config.TakesSnapshots {
+		flags = append([]string{clockSkewFlag}, flags...)
+	}
 	if config.IsOverloaded {
 		// The default MTU of 64 KiB would leave a slow link's queue room for only six packets.
 		if err := startLoopback("mtu", "9000"); err != nil {
@@ -148,7 +154,7 @@ func (r *run) runPhases(nodeCount int) error {
 		err = n.applyOverload(&active, &unfinished)
 	} else {
 		defer time.AfterFunc(r.config.Duration, endLoad).Stop()
-		for _, schedule := range workloads {
+		for _, schedule := range listWorkloads(r.config.TakesSnapshots) {
 			active.Go(func() { r.startRounds("", schedule, &active, &unfinished) })
 		}
 		err = n.injectFaults()

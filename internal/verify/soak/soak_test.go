@@ -16,12 +16,13 @@ import (
 )
 
 var (
-	durationFlag     = flag.Duration("soak.duration", 45*time.Second, "time under load")
-	seedFlag         = flag.Uint64("soak.seed", 1, "seed of the faults and the workloads")
-	binaryFlag       = flag.String("soak.binary", "", "`path` of the nereid binary (default: build it)")
-	cutsLinksFlag    = flag.Bool("soak.cut-links", false, "also cut single links, which needs a new network namespace")
-	isOverloadedFlag = flag.Bool("soak.overload", false, "overload unequal nodes tenfold, which needs a new network namespace")
-	isStrictFlag     = flag.Bool("soak.strict", false, "also fail on availability and resource findings, which need an idle machine")
+	durationFlag       = flag.Duration("soak.duration", 45*time.Second, "time under load")
+	seedFlag           = flag.Uint64("soak.seed", 1, "seed of the faults and the workloads")
+	binaryFlag         = flag.String("soak.binary", "", "`path` of the nereid binary (default: build it)")
+	cutsLinksFlag      = flag.Bool("soak.cut-links", false, "also cut single links, which needs a new network namespace")
+	isOverloadedFlag   = flag.Bool("soak.overload", false, "overload unequal nodes tenfold, which needs a new network namespace")
+	takesSnapshotsFlag = flag.Bool("soak.snapshots", false, "also take snapshots, under skewed clocks")
+	isStrictFlag       = flag.Bool("soak.strict", false, "also fail on availability and resource findings, which need an idle machine")
 )
 
 func TestSoak(t *testing.T) {
@@ -42,14 +43,15 @@ func TestSoak(t *testing.T) {
 	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	report, err := Run(ctx, Config{
-		BinaryPath:   binaryPath,
-		Directory:    directory,
-		Duration:     *durationFlag,
-		Seed:         *seedFlag,
-		CutsLinks:    *cutsLinksFlag,
-		IsOverloaded: *isOverloadedFlag,
-		ChecksSpace:  *isStrictFlag,
-		Logger:       slog.New(slog.NewTextHandler(t.Output(), nil)),
+		BinaryPath:     binaryPath,
+		Directory:      directory,
+		Duration:       *durationFlag,
+		Seed:           *seedFlag,
+		CutsLinks:      *cutsLinksFlag,
+		IsOverloaded:   *isOverloadedFlag,
+		TakesSnapshots: *takesSnapshotsFlag,
+		ChecksSpace:    *isStrictFlag,
+		Logger:         slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	t.Logf("seed %d:\n%v", *seedFlag, report)
 	assert.NoError(t, err)
@@ -59,7 +61,7 @@ func TestSoak(t *testing.T) {
 			t.Errorf("%d %s findings; the first is: %s", report.GetCount("findings: "+string(category)), category, findings[0])
 		}
 	}
-	schedules, faultDuration := workloads, *durationFlag
+	schedules, faultDuration := listWorkloads(*takesSnapshotsFlag), *durationFlag
 	if *isOverloadedFlag { // It has no cycle of all kinds of faults.
 		schedules, faultDuration = overloadWorkloads, 0
 	}
@@ -70,6 +72,9 @@ func TestSoak(t *testing.T) {
 	}
 	if *cutsLinksFlag && *durationFlag >= faultCycleDuration {
 		assert.Positive(t, report.GetCount(droppedPacketEvent), droppedPacketEvent)
+	}
+	if *takesSnapshotsFlag {
+		assert.Positive(t, report.GetCount(snapshotEvent), snapshotEvent)
 	}
 	for _, schedule := range schedules {
 		assert.Positive(t, report.GetCount("rounds: "+schedule.name), "verified rounds of %s", schedule.name)

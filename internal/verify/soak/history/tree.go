@@ -63,6 +63,7 @@ const (
 	Lookup          TreeKind = "lookup"           // Entry; the result is Object
 	CountLinks      TreeKind = "count-links"      // Object, a file; the result is LinkCount
 	List            TreeKind = "list"             // Entry.Directory; the result is Listing
+	Snapshot        TreeKind = "snapshot"         // the result is Tree
 )
 
 // TreeOperation is one call on a tree.
@@ -73,6 +74,7 @@ type TreeOperation struct {
 	Object        Object
 	LinkCount     int
 	Listing       Listing
+	Tree          Tree
 	// mayHaveKernelError is set by CheckTree.
 	mayHaveKernelError bool
 }
@@ -86,6 +88,8 @@ func (o TreeOperation) String() string {
 		return fmt.Sprintf("%s %v = %d", prefix, o.Object, o.LinkCount)
 	case o.Kind == List:
 		return fmt.Sprintf("%s d%d = %v", prefix, o.Entry.Directory, o.Listing)
+	case o.Kind == Snapshot:
+		return fmt.Sprintf("%s = %v", prefix, o.Tree)
 	default:
 		return fmt.Sprintf("%s %v %v", prefix, o.Entry, o.Object)
 	}
@@ -96,7 +100,7 @@ func (o TreeOperation) isRename() bool {
 }
 
 func (o TreeOperation) isReadOnly() bool {
-	return o.Kind == Lookup || o.Kind == CountLinks || o.Kind == List
+	return o.Kind == Lookup || o.Kind == CountLinks || o.Kind == List || o.Kind == Snapshot
 }
 
 // CheckTree checks that the calls on a tree are linearizable, errors included.
@@ -151,6 +155,8 @@ func stepTree(tree Tree, operation TreeOperation) []Tree {
 		return allowIf(len(tree.findEntries(operation.Object)) == operation.LinkCount, tree)
 	case List:
 		return allowIf(tree.getListing(operation.Entry.Directory) == operation.Listing, tree)
+	case Snapshot:
+		return allowIf(tree == operation.Tree, tree)
 	}
 	return []Tree{tree}
 }
