@@ -14,6 +14,7 @@ page reads of every process, because any of them could cache the page for the fo
 
 **What remains.** A write transaction that has begun before the mount drops the pages can still commit, over another mount's
 commits. Only a fence on every file of the process would prevent that. It was not built: each of its writes would have to
-commit on condition of another inode's pin.
+commit on condition of another inode's pin, and the loss of any such lock would fail a job's unrelated output. It is in the failure model,
+because every acknowledged write is still applied in order. It was reasoned, and not reproduced.
 
 **Tests.** `TestLostSharedLockFailsFaultsOfItsSharedMemory`, `TestLostAttachmentDropsAndRefusesPagesUntilItsFileIsClosed`.
