@@ -139,6 +139,9 @@ func findFile(ctx context.Context, fileSystem *fs.FileSystem, path string) (*fs.
 }
 
 func findMountedFile(ctx context.Context, fileSystem *fs.FileSystem, path string, fileID mount.FileID) (*fs.Attributes, error) {
+	if fileID.Inode < fs.RootInode {
+		return nil, fmt.Errorf("%q is in a snapshot, and only live files can be described", path)
+	}
 	attributes, err := fileSystem.GetAttributes(ctx, fileID.Inode)
 	isAbsent := errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ENOENT)
 	if isAbsent || err == nil && !fileID.BirthTime.IsZero() && !fileID.BirthTime.Equal(attributes.BirthTime) {

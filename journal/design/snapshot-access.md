@@ -14,7 +14,7 @@ Files of a snapshot use the page cache. Direct I/O would give `ESTALE` at the in
 
 Three traps shaped the rules:
 
-- **A virtual name cannot be created,** because the kernel gives `EEXIST` after a successful lookup. The lookup therefore fails if its caller is creating that path. That does not help `rsync`, which tests the name first. So the name also exists only in directories that a snapshot contains, and a cluster without snapshots behaves as before.
+- **A virtual name cannot be created,** because the kernel gives `EEXIST` after a successful lookup. The first version (dd89fee) failed the lookup of a caller that was creating that path. `mkdir -p .snapshots/NAME/new` then created a real `.snapshots`, which hid the snapshots, instead of giving `EROFS`. Now only a rename replaces the virtual name. It exists only in directories that a snapshot contains, so an archive with such a name still unpacks, and a cluster without snapshots behaves as before.
 - **A version bypasses its former ancestors.** If a private directory is cleaned and then opened, `private/inner/.snapshots/old` would show what nobody else could ever read. The lookup of a version checks the search permission of the ancestors in that snapshot.
 - **restic needs stable inode numbers, and `cp` needs different ones.** `mount --snapshot` has its own `st_dev`, so it keeps the live numbers. `.snapshots` adds a hash of the timestamp.
 

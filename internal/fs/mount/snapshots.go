@@ -31,7 +31,7 @@ func openSnapshotRoot(ctx context.Context, config Config) (*snapshotdir.Root, er
 // addSnapshots returns the handler that serves the snapshots, and passes the other requests to s. root may be nil.
 func (s *server) addSnapshots(root *snapshotdir.Root) fuse.RawFileSystem {
 	snapshots := snapshotdir.NewServer(snapshotdir.Config{
-		FileSystem: s.fileSystem, Connection: s.connection, Inspector: s.inspector, Live: liveServer{s}, Root: root,
+		FileSystem: s.fileSystem, Connection: s.connection, Live: liveServer{s}, Root: root,
 	})
 	s.background.Go(func() { snapshots.RunSweeps(s.ctx) })
 	return snapshots

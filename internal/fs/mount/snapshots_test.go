@@ -145,22 +145,22 @@ func TestRealEntryReplacesSnapshotDirectory(t *testing.T) {
 	runWithSnapshots(t, func(mounts mountPair) {
 		path, remotePath := mounts.getPaths(".snapshots")
 		writeFile(t, mounts[0]+"/file", nil)
+		require.NoError(t, os.MkdirAll(mounts[0]+"/imported/.snapshots/real", 0o755))
 		requestSnapshot(t, mounts, "create first")
-		for index, createEntry := range []func() error{
-			func() error { return os.Mkdir(path+"/", 0o755) },
-			func() error { return exec.Command("mkdir", path).Run() },
-			func() error { return os.WriteFile(path, nil, 0o644) },
-			func() error { return os.Symlink("file", path) },
-			func() error { return os.Link(mounts[0]+"/file", path) },
-			func() error { return unix.Rename(mounts[0]+"/file", path) },
-		} {
-			require.DirExists(t, path+"/first")
-			require.DirExists(t, remotePath+"/first")
-			require.NoError(t, createEntry(), "creation %d", index)
-			assert.NoDirExists(t, remotePath+"/first")
-			assert.Contains(t, listSortedNames(t, mounts[1]), ".snapshots")
-			require.NoError(t, os.Remove(remotePath))
+		assert.Equal(t, []string{"real"}, listSortedNames(t, mounts[1]+"/imported/.snapshots"))
+		assert.Equal(t, []string{"real"}, listSortedNames(t, remotePath+"/first/imported/.snapshots"))
+		require.NoError(t, os.MkdirAll(mounts[0]+"/later/.snapshots/real", 0o755))
+
+		// mkdir -p calls mkdir for each component.
+		output, _ := exec.Command("mkdir", "-p", path+"/first/new").CombinedOutput()
+		require.Contains(t, string(output), "Read-only file system")
+
+		require.NoError(t, exec.Command("mv", "-T", mounts[0]+"/later/.snapshots", path).Run())
+		for _, path := range []string{path, remotePath} {
+			assert.Equal(t, []string{"real"}, listSortedNames(t, path))
 		}
+		require.NoError(t, os.RemoveAll(remotePath))
+		assert.FileExists(t, path+"/first/file")
 	})
 }
 

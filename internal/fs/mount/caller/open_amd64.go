@@ -14,6 +14,4 @@ var legacyPermissionOnlyCalls = []int64{
 	unix.SYS_READLINK, unix.SYS_CHMOD, unix.SYS_ACCESS, unix.SYS_CHOWN, unix.SYS_LCHOWN,
 }
 
-var legacyCreatedPathNumbers = map[int64]int{unix.SYS_CREAT: 1, unix.SYS_MKDIR: 1, unix.SYS_MKNOD: 1, unix.SYS_SYMLINK: 2, unix.SYS_LINK: 2}
-
 var legacyUncheckedTargetCalls = []int64{unix.SYS_CHMOD, unix.SYS_CHOWN, unix.SYS_LCHOWN}

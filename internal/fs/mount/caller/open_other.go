@@ -10,6 +10,4 @@ const (
 	systemCallLstat  = -5
 )
 
-var legacyCreatedPathNumbers map[int64]int
-
 var legacyPermissionOnlyCalls, legacyUncheckedTargetCalls []int64

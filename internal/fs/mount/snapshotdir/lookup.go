@@ -3,7 +3,6 @@ package snapshotdir
 import (
 	"context"
 	"errors"
-	"path"
 	"slices"
 	"syscall"
 
@@ -22,8 +21,7 @@ func (s *Server) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name stri
 		})
 	}
 	status := s.live.Lookup(cancel, header, name, out)
-	// The kernel creates a real entry only after a lookup that fails.
-	if name != fs.SnapshotDirectoryName || status != fuse.ENOENT || path.Base(s.config.Inspector.GetCreatedPath(header.Pid)) == name {
+	if name != fs.SnapshotDirectoryName || status != fuse.ENOENT {
 		return status
 	}
 	return s.live.ServeRequest(header, func(ctx context.Context) error { return s.lookUpIndex(ctx, header.NodeId, out) })

@@ -10,7 +10,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
@@ -21,7 +20,6 @@ const cacheTimeout = time.Second
 type Config struct {
 	FileSystem *fs.FileSystem
 	Connection *fusedev.Connection
-	Inspector  *caller.Inspector
 	Live       LiveServer
 	// Root, if not nil, replaces the live root directory.
 	Root *Root
