@@ -43,6 +43,8 @@ type Cluster struct {
 	BinaryPath, Directory string
 	// GroupID, unless it is 0, is the group of each command, and so of the members that it starts.
 	GroupID uint32
+	// Launcher, unless it is nil, starts the commands of RunCommand. GroupID must then be 0.
+	Launcher *Launcher
 }
 
 // GetPath returns a path in the cluster's directory.
@@ -69,7 +71,11 @@ func (c Cluster) NewCommand(ctx context.Context, input io.Reader, arguments ...s
 func (c Cluster) RunCommand(input io.Reader, arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()
-	return CollectOutput(c.NewCommand(ctx, input, arguments...))
+	command := c.NewCommand(ctx, input, arguments...)
+	if c.Launcher != nil {
+		return c.Launcher.CollectOutput(command)
+	}
+	return CollectOutput(command)
 }
 
 // RunControl runs `nereid cluster VERB DIR ARGUMENTS`.

@@ -9,8 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-
-	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
 )
 
 const (
@@ -54,7 +52,7 @@ func (c *cluster) limitNodes() error {
 			return err
 		}
 	}
-	return runTrafficControl(script.String())
+	return c.runTrafficControl(script.String())
 }
 
 // removeNodeLimits leaves the control groups, which removeControlGroups deletes once the nodes have stopped.
@@ -62,7 +60,7 @@ func (c *cluster) removeNodeLimits() (err error) {
 	for index := range nodeLimits {
 		err = errors.Join(err, getControlGroup(index).setQuota(unlimitedCoreCount))
 	}
-	return errors.Join(err, runTrafficControl("qdisc del dev lo root\n"))
+	return errors.Join(err, c.runTrafficControl("qdisc del dev lo root\n"))
 }
 
 func (c *cluster) assignControlGroup(nodeIndex int) error {
@@ -82,10 +80,10 @@ func removeControlGroups() (err error) {
 	return err
 }
 
-func runTrafficControl(script string) error {
+func (c *cluster) runTrafficControl(script string) error {
 	command := exec.Command("tc", "-batch", "-")
 	command.Stdin = strings.NewReader(script)
-	_, err := clusterdriver.CollectOutput(command)
+	_, err := c.Launcher.CollectOutput(command)
 	return err
 }
 

@@ -98,6 +98,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		if err := startLoopback("mtu", "9000"); err != nil {
 			return r.report, err
 		}
+		launcher, err := clusterdriver.StartLauncher()
+		if err != nil {
+			return r.report, err
+		}
+		defer launcher.Close()
+		r.cluster.Launcher = launcher
 		nodeCount, flags = len(nodeLimits), nil
 	}
 	if err := r.cluster.startAndOpenMounts(nodeCount, flags); err != nil {
