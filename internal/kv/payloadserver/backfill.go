@@ -68,7 +68,7 @@ func (s *Server) schedulePasses(replica *replication.Replica) {
 // reportInitialBacklog keeps a node that lacks bytes at its start from counting as complete until its first pass.
 func (s *Server) reportInitialBacklog() {
 	for _, replica := range s.listIncompleteReplicas() {
-		s.backlogs.getEntry(replica).summary.Store(&passSummary{missingCount: 1})
+		s.backlogs.getEntry(replica).summary.Store(&passSummary{missingCount: 1, minSpareCount: max(s.estimateSpareCount(replica.GetDescriptor()), 0)})
 		s.schedulePasses(replica)
 	}
 }

@@ -216,3 +216,19 @@ func TestHolderOfFormat1LogEntryIsReleased(t *testing.T) {
 		require.Zero(t, f.getServer(2).GetStatistics().PullCount)
 	})
 }
+
+// An isolated node cannot have its disk confirmed, so it makes no pass.
+func TestInitialBacklogCountsTheCopiesOfOtherMembers(t *testing.T) {
+	runFixture(t, nil, func(t *testing.T, f *fixture) {
+		f.dropCalls("", payloadclient.MethodFetch)
+		f.Network.Partition([]string{f.client.Name}, []string{"node2"})
+		f.writePayloads(5000)
+		f.WaitUntil("the node reports its backlog", func() bool { return len(f.getServer(2).GetBacklog()) > 0 })
+		f.StopNode(2)
+		f.IsolateNode(2)
+		f.RestartNode(2)
+		backlog := f.getServer(2).GetBacklog()[f.getReplica(0).GetDescriptor().RangeId]
+		require.EqualValues(t, 1, backlog.GetMissingCount())
+		require.EqualValues(t, 1, backlog.GetMinSpareCount())
+	})
+}
