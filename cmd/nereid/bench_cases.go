@@ -99,6 +99,7 @@ func newCaseCommand(name, description string, benchmark bench.Case) *cobra.Comma
 	options := &caseOptions{participant: bench.Participant{Count: 1, Timeout: time.Minute}}
 	command := buildCaseCommand(name+" MOUNT MOUNT...", description, benchmark, options)
 	command.Args = cobra.MinimumNArgs(2)
+	addKeepFilesFlag(command.Flags(), &options.participant)
 	return command
 }
 
@@ -127,7 +128,6 @@ Every MOUNT must show the same directory. Each result is verified through anothe
 mount. The exit status is 1 after any failed call or mismatch.`,
 		RunE: bindRun(func(ctx context.Context, mounts []string) error { return runCase(ctx, *options, benchmark, mounts) }),
 	}
-	command.Flags().BoolVar(&options.participant.KeepsFiles, "keep-files", false, "do not remove the files afterwards")
 	command.Flags().BoolVar(&options.printsJSON, "json", false, "print one JSON object")
 	return command
 }

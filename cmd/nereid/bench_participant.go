@@ -14,4 +14,9 @@ func addParticipantFlags(flags *pflag.FlagSet, participant *bench.Participant) {
 	flags.IntVar(&participant.Index, "participant-index", 0, "index of this process, from 0")
 	flags.StringVar(&participant.RunName, "run-name", "", "new `name` that all participants share")
 	addDurationFlag(flags, &participant.Timeout, "participant-timeout", 10*time.Minute, "longest wait for another participant")
+	addKeepFilesFlag(flags, participant)
+}
+
+func addKeepFilesFlag(flags *pflag.FlagSet, participant *bench.Participant) {
+	flags.BoolVar(&participant.KeepsFiles, "keep-files", false, "do not remove the files afterwards")
 }
