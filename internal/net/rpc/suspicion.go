@@ -18,6 +18,18 @@ var (
 	directDialTimeout = detector.Timeout{Base: 2 * time.Second, RoundTripCount: 2}
 )
 
+// IsSuspected reports whether the peer at address is unreachable, but keeps its connections and transfers because it may be only slow.
+func (c *Client) IsSuspected(address string) bool {
+	value, exists := c.peers.Load(address)
+	if !exists {
+		return false
+	}
+	peer := value.(*peer)
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return peer.isSuspected
+}
+
 // beginSuspicionLocked fails the calls that their callers can redirect. It keeps the connections and the transfers.
 func (p *peer) beginSuspicionLocked(cause error) {
 	p.client.logger.Warn("peer is unreachable", "address", p.address, "error", cause)
