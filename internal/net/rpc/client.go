@@ -60,7 +60,7 @@ type Client struct {
 func NewClient(config ClientConfig) *Client {
 	client := &Client{
 		network:       config.Network,
-		tlsConfig:     prepareTLSConfig(config.TLS),
+		tlsConfig:     config.TLS.Clone(),
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		faultInjector: findFaultInjector(config.Network),
 		listRelays:    config.ListRelays,

@@ -104,7 +104,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 		connections:       map[*serverConnection]struct{}{},
 	}
 	if config.Credential != nil {
-		server.tlsConfig = prepareTLSConfig(config.Credential.NewServerTLS())
+		server.tlsConfig = config.Credential.NewServerTLS()
 	}
 	if config.AdmitPeer == nil {
 		server.admitPeer = func(certificate.Peer) error { return nil }
