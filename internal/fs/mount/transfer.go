@@ -66,9 +66,8 @@ func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request ca
 	}
 	// The buffer can be a mapping, also of another mount, whose pinned pages an expiry drops.
 	// Where looking costs more than the read, only this mount's files count.
-	const minQueriedLength = 256
-	isCheap := caller.CanQueryMappings() && request.Length >= minQueriedLength
-	if !isCheap && !s.mappings.HasWritableFiles() {
+	mayFillMapping := s.mappings.HasWritableFiles() || caller.CanQueryMappings() && s.mappings.HasOtherMountWritableFiles()
+	if !mayFillMapping {
 		return nil
 	}
 	return s.inspector.DeliverRead(request, data)

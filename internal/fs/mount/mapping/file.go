@@ -154,7 +154,7 @@ func (f *mappedFile) removeReference() (content *fs.File) {
 		f.discardCopiesLocked(f.pages.sequence, selectEveryBlock)
 		f.needsCopies, f.isSharedMemory, f.hasUncopiedPages = false, false, f.hasPages
 		if f.mayHaveStores.Swap(false) {
-			s.writableFileCount.Add(-1)
+			s.addWritableFileCount(-1)
 		}
 	}
 	f.mutex.Unlock()

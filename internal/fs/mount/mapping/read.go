@@ -88,7 +88,7 @@ func (f *mappedFile) supplyPages(read *pagereads.Read, view *fs.View, data []byt
 	defer f.mutex.Unlock()
 	if f.needsCopies && !f.mayHaveStores.Swap(true) {
 		f.mutex.Unlock()
-		f.server.writableFileCount.Add(1)
+		f.server.addWritableFileCount(1)
 		f.server.config.OnWritable(f.inode)
 		f.mutex.Lock()
 	}

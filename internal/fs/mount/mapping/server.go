@@ -56,8 +56,7 @@ type Server struct {
 	dropCount atomic.Int32
 	// writebackCount counts the unanswered writebacks.
 	writebackCount atomic.Int32
-	// writableFileCount counts the files with mayHaveStores.
-	writableFileCount atomic.Int32
+	writableFiles  writableFiles
 	// readCount counts the page reads.
 	readCount atomic.Uint64
 
@@ -72,10 +71,15 @@ type Server struct {
 
 // Start mounts and serves the private connection.
 func Start(config Config) (*Server, error) {
+	controlDirectory, err := fusedev.OpenControlDirectory()
+	if err != nil {
+		return nil, err
+	}
 	connection, err := fusedev.MountDetached(fusedev.Options{
 		Subtype: fusedev.FilesystemSubtype + "-mappings", MaxRequestLength: maxRequestLength, SkipsPermissionChecks: true, Logger: config.Logger,
 	})
 	if err != nil {
+		_ = controlDirectory.Close()
 		return nil, err
 	}
 	tasks, lifetime := concurrent.NewGroup()
@@ -86,6 +90,7 @@ func Start(config Config) (*Server, error) {
 		watchedFiles: map[*mappedFile]struct{}{}, closedFiles: map[*mappedFile]struct{}{},
 		backingFiles: map[uint64]backingFile{}, lastID: fuse.FUSE_ROOT_ID,
 	}
+	s.writableFiles.directory = controlDirectory
 	s.budget.maxPageCount.Store(computeMaxCopyCount())
 	tasks.StartTask(func() { s.watchFiles(lifetime) })
 	tasks.StartTask(func() { s.sweepClosedFiles(lifetime) })
@@ -114,6 +119,7 @@ func (s *Server) Close(ctx context.Context) {
 		backing.close(ctx)
 	}
 	_ = s.budget.spill.file.Close() // It can be nil, and nothing needs its bytes.
+	_ = s.writableFiles.directory.Close()
 }
 
 // GetConnection returns the private connection, which the guard must abort too.
@@ -121,9 +127,6 @@ func (s *Server) GetConnection() *fusedev.Connection { return s.connection }
 
 // CountPageReads returns the number of READ requests so far.
 func (s *Server) CountPageReads() uint64 { return s.readCount.Load() }
-
-// HasWritableFiles reports whether MayHaveStores is true for any inode.
-func (s *Server) HasWritableFiles() bool { return s != nil && s.writableFileCount.Load() > 0 }
 
 // MayHaveStores reports whether inode may have a dirty page.
 func (s *Server) MayHaveStores(inode uint64) bool {
