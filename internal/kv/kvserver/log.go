@@ -30,7 +30,7 @@ func (s *Store) loadLogs(config *replication.Config, isFirstStart bool) (err err
 }
 
 func (s *Store) serveLogs(server *rpc.Server) {
-	rpc.Handle(server, logclient.MethodAppendLogs, s.handleMeasuredAppends)
+	rpc.HandleBatches(server, logclient.MethodAppendLogs, s.handleAppendLogs)
 	rpc.Handle(server, logclient.MethodReadLogTails, s.handleReadLogTails)
 	rpc.Handle(server, logclient.MethodFenceLog, s.handleFenceLog)
 	rpc.Handle(server, kvclient.MethodDescribeReplicas, s.handleDescribeReplicas)
@@ -122,36 +122,6 @@ func (k localLogKey) completeReply(reply *wire.LogReply) {
 	if reply.IsReturnRequested = k.isMoving; k.isClosed {
 		reply.Status = wire.LogReply_CLOSED
 	}
-}
-
-func (s *Store) handleAppendLogs(_ context.Context, request *wire.AppendLogsRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	appends, err := recordlog.VerifyAppends(request.Appends, attachment.Bytes())
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
-	}
-	if err := s.checkServing(); err != nil {
-		return nil, nil, err
-	}
-	if err := s.beginMemberRequest(request.NodeId); err != nil {
-		return nil, nil, err
-	}
-	defer s.tasks.EndTask()
-	keys := make([]localLogKey, len(appends))
-	for index, logAppend := range appends {
-		keys[index] = s.admitLog(logAppend.Log)
-	}
-	response := &wire.AppendLogsResponse{Timestamp: s.clock.getTimestamp(), LogCount: uint32(s.logs.CountLogs()), AvoidsLogs: s.host.AvoidsLeadership()}
-	if request.Claim != nil {
-		delivery := s.GetPayloadServer().GetReceiver().BeginDelivery(request.Claim)
-		defer func() { response.Receipt = delivery.Finish() }()
-	}
-	if response.Replies, err = s.logs.AppendRecords(appends, s.clock.getRequestLimit()); err != nil {
-		return nil, nil, err
-	}
-	for index, reply := range response.Replies {
-		keys[index].completeReply(reply)
-	}
-	return response, nil, nil
 }
 
 func (s *Store) handleReadLogTails(_ context.Context, request *wire.ReadLogsRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {

@@ -61,17 +61,6 @@ func (s *Store) handleMeasuredRequest(ctx context.Context, request *wire.RangeRe
 	return message, responseAttachment, err
 }
 
-func (s *Store) handleMeasuredAppends(ctx context.Context, request *wire.AppendLogsRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	startTime := time.Now()
-	message, responseAttachment, err := s.handleAppendLogs(ctx, request, attachment)
-	if response, hasResponse := message.(*wire.AppendLogsResponse); hasResponse {
-		for index, reply := range response.Replies {
-			s.requestMetrics.recordAppend(startTime, request.Appends[index], reply)
-		}
-	}
-	return message, responseAttachment, err
-}
-
 // recordAppend counts each record as one request, at the node to which it was first sent.
 func (m *RequestMetrics) recordAppend(startTime time.Time, request *wire.LogAppend, reply *wire.LogReply) {
 	// After UNKNOWN, the holder sends the same record again. After a fence, it repeats the write as a commit.

@@ -8,11 +8,12 @@ import (
 	"github.com/nereidfs/nereid/internal/net/certificate"
 )
 
-// methodHandler has exactly one of handleCall and handleOneWay. Both release message.
+// methodHandler has exactly one of handleCall, handleOneWay and batcher. Each releases the message.
 type methodHandler struct {
 	method       Method
 	handleCall   func(ctx context.Context, message, attachment *buffer.Buffer) (Message, *buffer.Buffer, error)
 	handleOneWay func(message *buffer.Buffer) error
+	batcher      *callBatcher
 	metrics      methodMetrics
 }
 
@@ -29,10 +30,7 @@ func Handle[T any, P messagePointer[T]](server *Server, method Method, handler f
 	server.registerHandler(&methodHandler{
 		method: method,
 		handleCall: func(ctx context.Context, message, attachment *buffer.Buffer) (Message, *buffer.Buffer, error) {
-			request, err := decodeMessage[T, P](message)
-			if caller, isKnown := GetPeerIdentity(ctx); err == nil && isKnown && server.authorizeCall != nil {
-				err = server.authorizeCall(caller, P(request))
-			}
+			request, err := decodeRequest[T, P](ctx, server, message)
 			if err != nil {
 				return nil, nil, err
 			}
@@ -58,6 +56,15 @@ func HandleOneWay[T any, P messagePointer[T]](server *Server, method Method, han
 	})
 }
 
+// decodeRequest also authorizes the caller of ctx.
+func decodeRequest[T any, P messagePointer[T]](ctx context.Context, server *Server, encoded *buffer.Buffer) (*T, error) {
+	request, err := decodeMessage[T, P](encoded)
+	if caller, isKnown := GetPeerIdentity(ctx); err == nil && isKnown && server.authorizeCall != nil {
+		err = server.authorizeCall(caller, P(request))
+	}
+	return request, err
+}
+
 func decodeMessage[T any, P messagePointer[T]](encoded *buffer.Buffer) (*T, error) {
 	defer encoded.Release()
 	message := new(T)
@@ -80,7 +87,7 @@ func (s *Server) findHandler(header frameHeader, peer *certificate.Peer) (*metho
 	switch {
 	case handler == nil:
 		return nil, fmt.Errorf("unknown method ID %d: the node still waits for its cluster to form (see its log), or runs another version", header.methodID)
-	case header.kind == kindRequest && handler.handleCall == nil:
+	case header.kind == kindRequest && handler.handleOneWay != nil:
 		return nil, fmt.Errorf("%v accepts only one-way messages", handler.method)
 	case header.kind == kindOneWay && handler.handleOneWay == nil:
 		return nil, fmt.Errorf("%v accepts no one-way messages", handler.method)

@@ -5,17 +5,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 )
 
 // serverCall is an admitted request. It is also the context of its handler.
 type serverCall struct {
 	context.Context
-	connection *serverConnection
-	handler    *methodHandler
-	budget     *classBudget
-	header     frameHeader
-	body       frameBody
+	connection  *serverConnection
+	handler     *methodHandler
+	budget      *classBudget
+	header      frameHeader
+	body        frameBody
+	arrivalTime time.Time
+	// batch is set in the first call of a batch, and includes it.
+	batch []*serverCall
 
 	isAttachmentReleased atomic.Bool
 	// responseBytes is the length that the handler has reserved for its response.
@@ -78,8 +82,17 @@ func (c *serverCall) releaseReservations() {
 }
 
 func (c *serverCall) execute() {
-	callID, startTime := c.header.callID, time.Now()
-	response, attachment, err := c.handler.handleCall(c, c.body.message, c.body.attachment)
+	if c.batch != nil {
+		c.handler.batcher.runBatch(c.batch)
+		return
+	}
+	c.enqueueResult(c.handler.handleCall(c, c.body.message, c.body.attachment))
+	c.connection.writer.flush()
+}
+
+// enqueueResult ends the call, and takes the reference of attachment. The caller must flush the connection's writer.
+func (c *serverCall) enqueueResult(response Message, attachment *buffer.Buffer, err error) {
+	callID := c.header.callID
 	var frame outgoingFrame
 	if err == nil {
 		frame, err = encodeFrame(frameHeader{kind: kindResponse, callID: callID}, response, attachment)
@@ -88,7 +101,7 @@ func (c *serverCall) execute() {
 		frame = encodeErrorFrame(kindError, callID, err)
 	}
 	frame.callID = callID
-	c.handler.metrics.calls.RecordCall(startTime, err != nil)
+	c.handler.metrics.calls.RecordCall(c.arrivalTime, err != nil)
 	c.recordBytes(frame)
 	if c.responseBytes > 0 || c.connection.quota != nil {
 		frame.onRelease = func() {
@@ -99,5 +112,5 @@ func (c *serverCall) execute() {
 	attachment.Release()
 	c.releaseReservations()
 	c.connection.unregisterCall(callID)
-	c.connection.sendFrame(frame)
+	c.connection.writer.enqueue(frame)
 }

@@ -208,7 +208,11 @@ func (c *serverConnection) receiveRequest(header frameHeader) error {
 		call.releaseQuota()
 		return err
 	}
-	c.server.startCall(call)
+	if call.arrivalTime = time.Now(); handler.batcher != nil {
+		handler.batcher.addCall(call)
+	} else {
+		c.server.startCall(call)
+	}
 	return nil
 }
 
