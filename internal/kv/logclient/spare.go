@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // A quorum needs two copies of a record. The third shortens the wait on an idle network, and
@@ -20,6 +21,11 @@ const (
 	// A quorum is overdue after overdueFactor times the latency of its slower node, and at least minOverdueDelay.
 	overdueFactor   = 4
 	minOverdueDelay = 20 * time.Millisecond
+	// The catch-up of a spare adds a third copy of a whole checkpoint, and does not shorten a delay that all nodes share. So a
+	// quorum also gets peakFactor times the recent peak latency of two nodes, or the spare's present one, up to maxOverdueDelay.
+	peakFactor      = 2
+	peakLifetime    = 2 * time.Second
+	maxOverdueDelay = logQuorumTimeout / 4
 )
 
 // addPendingBytesLocked accounts for records that have been appended or, if byteCount is negative, need no quorum any more.
@@ -67,24 +73,42 @@ func (w *Writer) resetOverdueTimerLocked() {
 		w.overdueTimer.Stop()
 		return
 	}
-	delay := minOverdueDelay
+	w.progressTime = time.Now()
+	clock.ResetTimer(&w.overdueTimer, minOverdueDelay, w.checkOverdueQuorum)
+}
+
+// checkOverdueQuorum ends the sparing until the next checkpoint if the quorum is overdue.
+func (w *Writer) checkOverdueQuorum() {
+	w.transport.mutex.Lock()
+	if now := time.Now(); w.spare != nil && w.pendingBytes > 0 {
+		if remaining := w.computeOverdueDelay(now) - now.Sub(w.progressTime); remaining > 0 {
+			w.overdueTimer.Reset(remaining)
+		} else {
+			w.needsAllMembers = true
+			w.setSpareLocked(nil)
+		}
+	}
+	w.transport.mutex.Unlock()
+	w.sendQueued()
+}
+
+func (w *Writer) computeOverdueDelay(now time.Time) time.Duration {
+	delay := max(minOverdueDelay, peakFactor*w.spare.node.getLatency(now))
+	peaks := make([]time.Duration, 0, wire.LogNodeCount)
 	for _, member := range w.members {
-		if member != w.spare {
+		if peaks = append(peaks, member.node.getPeakLatency(now)); member != w.spare {
 			delay = max(delay, overdueFactor*member.node.latency)
 		}
 	}
-	clock.ResetTimer(&w.overdueTimer, min(delay, logQuorumTimeout/4), func() {
-		w.transport.mutex.Lock()
-		w.useAllMembersLocked()
-		w.transport.mutex.Unlock()
-		w.sendQueued()
-	})
+	slices.Sort(peaks)
+	return min(max(delay, peakFactor*peaks[len(peaks)-wire.LogQuorum]), maxOverdueDelay)
 }
 
-// useAllMembersLocked ends the sparing until the next checkpoint.
-func (w *Writer) useAllMembersLocked() {
-	w.needsAllMembers = true
-	w.setSpareLocked(nil)
+func (n *logNode) getPeakLatency(now time.Time) time.Duration {
+	if now.Sub(n.peakTime) >= peakLifetime {
+		return 0
+	}
+	return n.peakLatency
 }
 
 // reviewSpareLocked follows a checkpoint, when a spare has the least to catch up.

@@ -56,6 +56,9 @@ type logNode struct {
 	logCount   int
 	avoidsLogs bool
 	reportTime time.Time
+	// peakLatency is the longest call of the last peakLifetime, which ended at peakTime.
+	peakLatency time.Duration
+	peakTime    time.Time
 	// faultTime is when the node last refused a record, or was far slower than the others of a range.
 	faultTime time.Time
 }
@@ -194,7 +197,10 @@ func (t *logTransport) finishCall(call *logCall, err error) {
 	defer t.mutex.Unlock()
 	node.callCount, node.flightBytes, node.progressTime = node.callCount-1, node.flightBytes-call.dataBytes, now
 	if isAnswered {
-		node.latency += (now.Sub(call.startTime) - node.latency) / latencyWeight
+		latency := now.Sub(call.startTime)
+		if node.latency += (latency - node.latency) / latencyWeight; latency >= node.getPeakLatency(now) {
+			node.peakLatency, node.peakTime = latency, now
+		}
 		node.logCount, node.avoidsLogs, node.reportTime = int(response.LogCount), response.AvoidsLogs, now
 	}
 	for index, member := range call.members {

@@ -50,10 +50,12 @@ type Writer struct {
 
 	// pendingBytes is the data of the records after quorumSequence.
 	pendingBytes int
-	// spare, if not nil, gets only keepalives, and overdueTimer then runs while a record is pending. See log_spare.go.
+	// spare, if not nil, gets only keepalives, and overdueTimer then runs while a record is pending. See spare.go.
 	spare           *logMember
 	overdueTimer    *time.Timer
 	needsAllMembers bool
+	// progressTime is when a log with a spare last got a quorum, or its only pending record.
+	progressTime time.Time
 	// keepaliveTimer is nil before StartKeepalives.
 	keepaliveTimer *time.Timer
 }
