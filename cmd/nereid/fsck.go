@@ -27,8 +27,8 @@ func newFsckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check a live filesystem for damage",
-		Long: `Check a live filesystem from one snapshot: reachability, link
-counts, cycles, sizes against extents, every live byte, and agreement between
+		Long: `Check a live filesystem at one instant, and each snapshot: reachability, link
+counts, cycles, sizes against extents, every byte, and agreement between
 replicas. The exit status is 1 if there is damage or the check cannot finish.
 
 Nothing is changed without --repair, which first removes the entries of missing
@@ -78,6 +78,9 @@ func runFsck(ctx context.Context, options fsckOptions) error {
 	}
 	for _, problem := range report.Problems {
 		fmt.Println("Problem:", problem)
+	}
+	if report.SnapshotCount > 0 {
+		fmt.Printf("Snapshots checked: %d\n", report.SnapshotCount)
 	}
 	fmt.Printf("Checked %d inodes (%d directories) and %s of chunks: %d problems\n",
 		report.InodeCount, report.DirectoryCount, humanize.IBytes(uint64(report.VerifiedBytes)), report.ProblemCount)

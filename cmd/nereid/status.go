@@ -107,6 +107,9 @@ func printSummary(table io.Writer, status *monitor.Status) {
 	fmt.Fprintf(table, "Space:\t%s used, %s available for files\n", formatBytes(status.FileSpace.UsedBytes), formatBytes(status.FileSpace.AvailableBytes))
 	fmt.Fprintf(table, "Disks:\t%s used, %s available, %s capacity (all replicas)\n",
 		formatBytes(status.UsedBytes), formatBytes(status.AvailableBytes), formatBytes(status.CapacityBytes))
+	if snapshots := status.Snapshots; snapshots != nil {
+		fmt.Fprintf(table, "Snapshots:\t%d, retaining %s\n", snapshots.Count, formatBytes(uint64(snapshots.RetainedBytes)))
+	}
 	if status.SessionCount != nil {
 		fmt.Fprintf(table, "Clients:\t%d\n", *status.SessionCount)
 	} else {

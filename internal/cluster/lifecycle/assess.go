@@ -14,7 +14,10 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const reportTimeout = 3 * time.Second
+const (
+	reportTimeout  = 3 * time.Second
+	catalogTimeout = time.Second
+)
 
 func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	subject, err := s.findMember(request.NodeId)
@@ -39,6 +42,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	assessment, absentIDs := assessRanges(request.NodeId, ranges, reports)
 	assessment.Node, assessment.ShortageBytes = subject.Record, s.Directory.ComputeShortage(request.NodeId)
 	assessment.ServingNodeCount = s.countServingNodes(reportContext, request, peerIDs, reports)
+	assessment.BlockingSnapshotCount = s.countBlockingSnapshots(ctx, request.NodeId)
 	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
 	for _, member := range s.Directory.ListMembers() {
 		record := member.Record
@@ -55,6 +59,23 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	}
 	slices.Sort(assessment.AbsentAddresses)
 	return assessment, nil, nil
+}
+
+// countBlockingSnapshots returns wire.NodeAssessment.BlockingSnapshotCount. The recoder rewrites only the chunks of current files.
+// Without an answer it returns 0: the assessment must work in an outage, and a decommission repeats it until its end.
+func (s *service) countBlockingSnapshots(ctx context.Context, nodeID uint64) (count uint32) {
+	if !s.Directory.RequiresRecoding(nodeID) {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	snapshots, _ := s.ListSnapshots(ctx)
+	for _, snapshot := range snapshots {
+		if snapshot.IsReadable() {
+			count++
+		}
+	}
+	return count
 }
 
 // addUnroutedRanges adds the replicas of subject, which may be nil, that are newer than the routes of this node.

@@ -189,6 +189,8 @@ func checkDecommission(assessment *wire.NodeAssessment) error {
 	case assessment.ServingNodeCount < capacity.ReplicaCount:
 		return fmt.Errorf("%w: %d serving nodes would remain, and each range needs %d; first add, start or resume a node",
 			ErrRefused, assessment.ServingNodeCount, capacity.ReplicaCount)
+	case assessment.BlockingSnapshotCount > 0:
+		return fmt.Errorf("%w: %s; first add a node or delete the snapshots", ErrRefused, describeBlockingSnapshots(assessment))
 	case assessment.ShortageBytes > 0:
 		return fmt.Errorf("%w: the node holds %s, and the other nodes would need %s more to store all files; first add a node or delete files",
 			ErrRefused, humanize.IBytes(assessment.Node.UsedBytes), humanize.IBytes(assessment.ShortageBytes))

@@ -40,9 +40,10 @@ type ServiceConfig struct {
 	// HasBacklog reports whether the node has yet to backfill bytes of the range.
 	HasBacklog func(*wire.RangeDescriptor) bool
 	// SalvageKeys implements wire.RecoveryStep.SalvagesKeys.
-	SalvageKeys func(context.Context, *wire.RangeDescriptor) error
-	Client      *rpc.Client
-	Logger      *slog.Logger
+	SalvageKeys   func(context.Context, *wire.RangeDescriptor) error
+	ListSnapshots func(context.Context) ([]*wire.NamedSnapshot, error)
+	Client        *rpc.Client
+	Logger        *slog.Logger
 	// RequestRestart must not block.
 	RequestRestart func()
 }

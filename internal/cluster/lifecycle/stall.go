@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -28,6 +29,9 @@ type stallDetector struct {
 }
 
 func (d *stallDetector) checkProgress(assessment *wire.NodeAssessment) error {
+	if assessment.BlockingSnapshotCount > 0 {
+		return fmt.Errorf("%s: add a node or delete the snapshots, which lets the decommission continue, or cancel it with 'nereid node resume'", describeBlockingSnapshots(assessment))
+	}
 	fullest := assessment.FullestNode
 	if d.last == nil || fullest == nil || fullest.AvailableBytes >= max(minSpareBytes, fullest.CapacityBytes/spareDivisor) ||
 		assessment.ReplicaCount < d.last.ReplicaCount || assessment.Node.UsedBytes+minProgressBytes <= d.last.Node.UsedBytes {
@@ -39,4 +43,9 @@ func (d *stallDetector) checkProgress(assessment *wire.NodeAssessment) error {
 	return fmt.Errorf("%d replicas have not moved for %v, and %s has only %s available: add a node or delete files, "+
 		"which lets the decommission continue, or cancel it with 'nereid node resume'",
 		assessment.ReplicaCount, stallTimeout, fullest.Address, humanize.IBytes(fullest.AvailableBytes))
+}
+
+func describeBlockingSnapshots(assessment *wire.NodeAssessment) string {
+	return fmt.Sprintf("too few nodes would remain for the erasure code, and the chunks of %s cannot be rewritten as copies",
+		english.Plural(int(assessment.BlockingSnapshotCount), "snapshot", ""))
 }

@@ -49,6 +49,8 @@ type Observation struct {
 	LacksSpaceForCopies bool `json:"-"`
 	// SessionCount is the number of connected clients. It is nil while no answering node has counted them.
 	SessionCount *int64 `json:"session_count"`
+	// Snapshots is nil before the first snapshot, and while the leader of their catalog does not answer.
+	Snapshots *SnapshotStatus `json:"snapshots,omitempty"`
 	// RepairDelaySeconds is the setting of the node that plans the repairs.
 	RepairDelaySeconds float64 `json:"repair_delay_seconds"`
 }
@@ -187,6 +189,9 @@ func (r *observer) buildObservation(response *wire.ClusterStatusResponse, condit
 		}
 		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
 		status.SessionCount = cmp.Or(status.SessionCount, condition.SessionCount)
+		if catalog := condition.GetSnapshotCatalog(); catalog != nil {
+			status.Snapshots = new(BuildSnapshotStatus(catalog))
+		}
 	}
 	members := map[ID]*MemberStatus{}
 	for _, member := range response.Members {

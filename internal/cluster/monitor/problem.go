@@ -211,6 +211,7 @@ func findProblems(status *Status) []Problem {
 	problems = append(problems, findUnderReplicatedRanges(status)...)
 	problems = append(problems, findDegradedChunks(status)...)
 	problems = append(problems, findSealedRanges(status)...)
+	problems = append(problems, findSnapshotProblems(status)...)
 	problems = append(problems, findSharedDomains(status)...)
 	problems = append(problems, lostNodeCheck.buildProblems(status, status.LostAddresses)...)
 	slices.SortStableFunc(problems, func(a, b Problem) int {

@@ -42,6 +42,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 			response.IncompleteReplicaCount++
 		}
 	}
+	response.SnapshotCatalog, _ = m.store.ReadLedCatalog() // The coordinator logs a failure.
 	if request.IncludesRangeSizes {
 		response.RangeSizeBytes, response.Backlogs = placement.ListLeaderSizes(m.store), m.listDegradedChunks()
 		response.DisconnectedNodeIds = m.listDisconnectedVoters()

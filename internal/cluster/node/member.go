@@ -17,6 +17,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
+	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -197,6 +198,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		Engine:         i.engine,
 		HasBacklog:     m.store.GetPayloadServer().HasBacklog,
 		RequestRestart: config.OnRestartRequest,
+		ListSnapshots:  namedsnapshot.NewCatalog(m.router).List,
 		SalvageKeys: func(ctx context.Context, descriptor *wire.RangeDescriptor) error {
 			return m.store.GetPayloadServer().SalvageKeys(ctx, m.router, descriptor)
 		},

@@ -36,6 +36,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	m.maintenanceMetrics.WriteMetrics(w)
 	m.writeReplicaMetrics(w)
 	m.writeChunkMetrics(w)
+	m.writeSnapshotMetrics(w)
 }
 
 func (m *member) writeChunkMetrics(w metrics.Writer) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot/coordinator"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -36,4 +38,15 @@ func (m *member) checkSnapshotCreation() error {
 		}
 	}
 	return nil
+}
+
+// writeSnapshotMetrics writes zeros unless the node leads the catalog, so a sum or a maximum over the nodes describes the cluster.
+func (m *member) writeSnapshotMetrics(w metrics.Writer) {
+	catalog, _ := m.store.ReadLedCatalog() // The coordinator logs a failure.
+	status := monitor.BuildSnapshotStatus(catalog)
+	w.WriteGauge("snapshots", "Named snapshots, on the node that leads their catalog.", float64(status.Count))
+	w.WriteGauge("snapshots_damaged", "Named snapshots of which a recovery has lost a part.", float64(len(status.DamagedNames)))
+	w.WriteGauge("snapshots_retained_bytes", "Bytes of files and metadata that only named snapshots keep, without redundancy.", float64(status.RetainedBytes))
+	w.WriteGauge("snapshots_newest_timestamp_seconds", "Unix time of the newest named snapshot.", float64(status.NewestUnixSeconds))
+	w.WriteCondition("snapshots_schedule_failing", "Whether a scheduled snapshot is due and could not be created.", status.ScheduleFailure != "")
 }

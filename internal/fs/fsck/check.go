@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -32,9 +33,13 @@ type Config struct {
 }
 
 type checker struct {
-	config   Config
+	config Config
+	// snapshot is nil in the check of a named snapshot. read returns the metadata of either.
 	snapshot *kvclient.Snapshot
-	content  *content.Store
+	read     kvclient.ReadFunc
+	// verifiedSources is set in the check of a named snapshot. It has the sources of the next newer state.
+	verifiedSources map[uint64]*sourceSet
+	content         *content.Store
 	// rangeConcurrency is the number of ranges that are read at once.
 	rangeConcurrency int
 
@@ -60,7 +65,20 @@ type checker struct {
 
 // Check returns an error only if it could not finish. Damage is in the report.
 func Check(ctx context.Context, config Config) (*Report, error) {
-	return runCheck(ctx, config, func(ctx context.Context, c *checker) error { return c.resolvePaths(ctx) })
+	snapshots, err := namedsnapshot.NewCatalog(config.KV).List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	config.recordsSources = len(snapshots) > 0 && !config.SkipsData
+	var live *checker
+	report, err := runCheck(ctx, config, func(ctx context.Context, c *checker) error {
+		live = c
+		return c.resolvePaths(ctx)
+	})
+	if err != nil {
+		return report, err
+	}
+	return report, live.checkNamedSnapshots(ctx, snapshots)
 }
 
 // runCheck repeats checkSnapshot if its snapshot expires. A full node ends a snapshot for a deletion, whose space the next one can use.
@@ -83,7 +101,7 @@ func checkSnapshot(ctx context.Context, config Config, finish func(context.Conte
 		return nil, fmt.Errorf("take a snapshot: %w", err)
 	}
 	defer snapshot.ReleaseAndWait()
-	c := &checker{config: config, snapshot: snapshot, sources: map[uint64]*sourceSet{}, content: content.New(content.Config{KV: config.KV})}
+	c := &checker{config: config, snapshot: snapshot, read: snapshot.Read, sources: map[uint64]*sourceSet{}, content: content.New(content.Config{KV: config.KV})}
 	defer c.content.Close()
 	c.report.Timestamp = snapshot.Timestamp
 
@@ -93,18 +111,25 @@ func checkSnapshot(ctx context.Context, config Config, finish func(context.Conte
 	if err := c.compareReplicas(ctx); err != nil {
 		return nil, fmt.Errorf("compare replicas: %w", err)
 	}
-	if err := c.checkInodes(ctx); err != nil {
-		return nil, fmt.Errorf("check inodes: %w", err)
-	}
-	if err := c.checkDirectories(ctx); err != nil {
-		return nil, fmt.Errorf("check directories: %w", err)
+	if err := c.checkTree(ctx); err != nil {
+		return nil, err
 	}
 	if c.report.Chunks, err = c.content.GetChunkClient().SurveyPayloads(ctx, c.rangeConcurrency); err != nil {
 		return nil, fmt.Errorf("count the copies and fragments of chunks: %w", err)
 	}
+	return &c.report, finish(ctx, c)
+}
+
+func (c *checker) checkTree(ctx context.Context) error {
+	if err := c.checkInodes(ctx); err != nil {
+		return fmt.Errorf("check inodes: %w", err)
+	}
+	if err := c.checkDirectories(ctx); err != nil {
+		return fmt.Errorf("check directories: %w", err)
+	}
 	c.checkLinkCounts()
 	c.checkReachability()
-	return &c.report, finish(ctx, c)
+	return nil
 }
 
 // chooseRangeConcurrency keeps about one scan on each node, so that the check disturbs a small cluster no more than a large one.

@@ -13,5 +13,9 @@
 // bytes of the intervals that the snapshot lists. Bytes that were overwritten in
 // the meantime are no longer live, and their absence is no damage.
 //
-// Steps 1 to 3 read several ranges at once. The check keeps 40 bytes of memory for each inode.
+// Steps 2 to 4 then run on each named snapshot, from the newest. They read only
+// the bytes that the next newer state does not reference.
+//
+// Steps 1 to 3 read several ranges at once. The check keeps 40 bytes of memory for each inode,
+// and with named snapshots, 48 for each extent of a chunk.
 package fsck

@@ -21,7 +21,7 @@ func (c *checker) checkExtents(ctx context.Context, group groupSummary, interval
 	var sources sourceSet
 	if group.extentCount > 0 {
 		scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: scanPageSize, OmitsData: true}
-		for page, err := range content.ScanExtents(ctx, c.snapshot.Read, group.inode, scan) {
+		for page, err := range content.ScanExtents(ctx, c.read, group.inode, scan) {
 			if err != nil {
 				return err
 			}
@@ -42,8 +42,9 @@ func (c *checker) checkExtents(ctx context.Context, group groupSummary, interval
 					sources.addExtent(extent)
 				}
 				for offset := extent.Offset; offset < endOffset && !c.config.SkipsData && ctx.Err() == nil; offset += schema.ChunkSize {
-					length := min(schema.ChunkSize, endOffset-offset)
-					intervals.Go(func() error { return c.checkBytes(ctx, group.inode, offset, length) })
+					if part := extent.Slice(offset, offset+min(schema.ChunkSize, endOffset-offset)); !c.verifiedSources[group.inode].containsExtent(part) {
+						intervals.Go(func() error { return c.checkBytes(ctx, group.inode, part) })
+					}
 				}
 			}
 		}
@@ -71,18 +72,18 @@ func (c *checker) checkExtents(ctx context.Context, group groupSummary, interval
 	return ctx.Err()
 }
 
-// checkBytes reads the current bytes of an interval, which verifies their checksums.
-func (c *checker) checkBytes(ctx context.Context, inode uint64, offset, length int64) error {
+// checkBytes reads the bytes of extent, which verifies their checksums.
+func (c *checker) checkBytes(ctx context.Context, inode uint64, extent *wire.Extent) error {
 	if _, isReported := c.unreadableInodes.Load(inode); isReported {
 		return nil
 	}
-	count, err := c.readBytes(chunkclient.WithoutDamageRetries(ctx), inode, offset, length)
+	count, err := c.readBytes(chunkclient.WithoutDamageRetries(ctx), inode, extent)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	if errors.Is(err, kvclient.ErrUnavailable) && !errors.Is(err, chunkclient.ErrBytesDamaged) {
 		// Operators delete the files of the report, so an outage must not add one.
-		return fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", length, offset, inode, err)
+		return fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", extent.Length, extent.Offset, inode, err)
 	}
 	if err != nil && !errors.Is(err, content.ErrInodeGone) {
 		c.reportUnreadableFile(inode, err)
@@ -100,13 +101,20 @@ func (c *checker) reportUnreadableFile(inode uint64, cause error) {
 	}
 }
 
-func (c *checker) readBytes(ctx context.Context, inode uint64, offset, length int64) (int, error) {
-	view, err := c.content.NewReader(inode).OpenView(ctx, offset, length)
+// readBytes reads the bytes of extent for a named snapshot, and otherwise the current bytes of its interval.
+func (c *checker) readBytes(ctx context.Context, inode uint64, extent *wire.Extent) (int, error) {
+	destination := buffer.Allocate(int(extent.Length))
+	defer destination.Release()
+	if c.snapshot == nil {
+		if err := c.content.ReadExtents(ctx, inode, []*wire.Extent{extent}, destination.Bytes(), extent.Offset); err != nil {
+			return 0, err
+		}
+		return int(extent.Length), nil
+	}
+	view, err := c.content.NewReader(inode).OpenView(ctx, extent.Offset, extent.Length)
 	if err != nil {
 		return 0, err
 	}
 	defer view.Close()
-	destination := buffer.Allocate(int(length))
-	defer destination.Release()
-	return view.ReadAt(ctx, destination.Bytes(), offset)
+	return view.ReadAt(ctx, destination.Bytes(), extent.Offset)
 }

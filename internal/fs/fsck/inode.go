@@ -120,7 +120,7 @@ func (c *checker) listInodes() iter.Seq[*inodeRecord] {
 // scanGroups visits firstGroup and the groups up to lastGroup that have rows, in order.
 func (c *checker) scanGroups(ctx context.Context, firstGroup, lastGroup uint64, visit func(groupSummary)) error {
 	current := groupSummary{inode: firstGroup}
-	err := kvclient.VisitGroups(ctx, c.snapshot.Read, firstGroup, lastGroup, scanPageSize, func(row *wire.Row) error {
+	err := kvclient.VisitGroups(ctx, c.read, firstGroup, lastGroup, scanPageSize, func(row *wire.Row) error {
 		if row.Group != current.inode {
 			visit(current)
 			current = groupSummary{inode: row.Group}

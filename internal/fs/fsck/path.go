@@ -20,7 +20,7 @@ func (c *checker) resolvePaths(ctx context.Context) error {
 	}
 	for directory := range directories {
 		for key := schema.EntryPrefix(); key != nil; {
-			pages, err := c.snapshot.Read(ctx, kvclient.ScanKeys(directory, key, wire.GetPrefixEnd(schema.EntryPrefix()), scanPageSize))
+			pages, err := c.read(ctx, kvclient.ScanKeys(directory, key, wire.GetPrefixEnd(schema.EntryPrefix()), scanPageSize))
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package fsck
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -44,9 +45,18 @@ func (s *sourceSet) overlapsInterval(other sourceInterval) bool {
 	return s.isIncomplete || index < len(s.intervals) && s.intervals[index].sourceID == other.sourceID && s.intervals[index].offset < other.endOffset
 }
 
+// containsExtent reports whether one interval has all source bytes of extent. It requires sorted intervals. s may be nil.
+func (s *sourceSet) containsExtent(extent *wire.Extent) bool {
+	if s == nil {
+		return false
+	}
+	index, _ := slices.BinarySearchFunc(s.intervals, sourceInterval{sourceID: extent.SourceId, endOffset: extent.GetSourceEndOffset()}, compareIntervals)
+	return index < len(s.intervals) && s.intervals[index].sourceID == extent.SourceId && s.intervals[index].offset <= extent.SourceOffset
+}
+
 func (c *checker) addSources(inode uint64, sources sourceSet) {
 	if len(sources.intervals) > 0 || sources.isIncomplete {
-		slices.SortFunc(sources.intervals, compareIntervals)
+		sources.joinIntervals()
 		c.inodeMutex.Lock()
 		defer c.inodeMutex.Unlock()
 		c.sources[inode] = new(sources)
@@ -126,16 +136,9 @@ func buildChunkDeletions(ctx context.Context, client *kvclient.Client, rows []*w
 // While the file has either of those, a read may still need its former bytes, and maintenance will free them.
 func readCurrentSources(ctx context.Context, client *kvclient.Client, inode uint64) (*sourceSet, error) {
 	sources := &sourceSet{}
-	scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: scanPageSize, OmitsData: true, AcceptsCheckpoint: true}
-	for page, err := range content.ScanExtents(ctx, client.Read, inode, scan) {
-		if err != nil {
-			return nil, err
-		}
-		for _, extent := range page.Extents {
-			sources.addExtent(extent)
-		}
+	if err := sources.addFile(ctx, client.Read, inode); err != nil {
+		return nil, err
 	}
-	slices.SortFunc(sources.intervals, compareIntervals)
 	for _, prefix := range [][]byte{wire.ReleasedExtentPrefix(schema.StatKey()), schema.GarbageRecordPrefix()} {
 		results, err := client.Read(ctx, kvclient.ScanKeys(inode, prefix, wire.GetPrefixEnd(prefix), 1))
 		if err != nil {
@@ -143,5 +146,46 @@ func readCurrentSources(ctx context.Context, client *kvclient.Client, inode uint
 		}
 		sources.isIncomplete = sources.isIncomplete || len(results[0].Rows) > 0
 	}
+	// A recovery can lose a garbage record, and leave a named snapshot that needs its chunks.
+	snapshots, err := client.Read(ctx, kvclient.ScanNamedSnapshots(inode))
+	if err != nil {
+		return nil, err
+	}
+	for _, timestamp := range snapshots[0].NamedSnapshots.GetTimestamps() {
+		err := sources.addFile(ctx, kvclient.NewNamedSnapshotReader(client, timestamp), inode)
+		if err != nil && !errors.Is(err, kvclient.ErrNamedSnapshotDeleted) && !errors.Is(err, kvclient.ErrNamedSnapshotDamaged) {
+			return nil, err
+		}
+	}
+	sources.joinIntervals()
 	return sources, nil
+}
+
+func (s *sourceSet) addFile(ctx context.Context, read kvclient.ReadFunc, inode uint64) error {
+	scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: scanPageSize, OmitsData: true, AcceptsCheckpoint: true}
+	for page, err := range content.ScanExtents(ctx, read, inode, scan) {
+		if err != nil {
+			return err
+		}
+		for _, extent := range page.Extents {
+			s.addExtent(extent)
+		}
+	}
+	return nil
+}
+
+// joinIntervals sorts the intervals, and makes them disjoint if they come from several states of the file.
+func (s *sourceSet) joinIntervals() {
+	slices.SortFunc(s.intervals, func(a, b sourceInterval) int {
+		return cmp.Or(cmp.Compare(a.sourceID, b.sourceID), cmp.Compare(a.offset, b.offset))
+	})
+	joined := s.intervals[:0]
+	for _, interval := range s.intervals {
+		if last := len(joined) - 1; last >= 0 && joined[last].sourceID == interval.sourceID && interval.offset <= joined[last].endOffset {
+			joined[last].endOffset = max(joined[last].endOffset, interval.endOffset)
+		} else {
+			joined = append(joined, interval)
+		}
+	}
+	s.intervals = joined
 }

@@ -24,12 +24,15 @@ const (
 	KindWrongEntryCount  Kind = "wrong entry count"
 	KindWrongLinkCount   Kind = "wrong link count"
 	KindUnreachableInode Kind = "unreachable inode"
+	KindDamagedSnapshot  Kind = "damaged snapshot"
 	KindDirectoryCycle   Kind = "directory cycle"
 )
 
 // Problem is one piece of damage.
 type Problem struct {
 	Kind Kind `json:"kind"`
+	// Snapshot is the name of the snapshot with the damage, or empty for the live filesystem.
+	Snapshot string `json:"snapshot,omitempty"`
 	// Inode is 0 for damage that belongs to no inode.
 	Inode uint64 `json:"inode,omitempty"`
 	// Path is one path of Inode. It is empty if none leads to it.
@@ -38,6 +41,10 @@ type Problem struct {
 }
 
 func (p Problem) String() string {
+	if name := p.Snapshot; name != "" {
+		p.Snapshot = ""
+		return fmt.Sprintf("in snapshot %q: %s", name, p.String())
+	}
 	if p.Inode == 0 {
 		return fmt.Sprintf("%s: %s", p.Kind, p.Detail)
 	}
@@ -53,6 +60,8 @@ type Report struct {
 	Timestamp      int64 `json:"timestamp"`
 	InodeCount     int64 `json:"inode_count"`
 	DirectoryCount int64 `json:"directory_count"`
+	// SnapshotCount counts the named snapshots that were checked. The two counts above omit their inodes.
+	SnapshotCount int `json:"snapshot_count"`
 	// VerifiedBytes counts the file bytes that were read from data ranges.
 	VerifiedBytes int64 `json:"verified_bytes"`
 	// Chunks describes the present redundancy. A missing copy or fragment is no problem, because nodes restore it.

@@ -59,7 +59,7 @@ func (c *checker) checkBlockDirectories(ctx context.Context, block []inodeRecord
 			scans = append(scans, kvclient.ScanKeys(block[index].number, schema.EntryPrefix(), endKey, scanPageSize))
 		}
 		for len(scans) == directoryBatchSize || len(scans) > 0 && index == len(block)-1 {
-			pages, err := c.snapshot.Read(ctx, scans...)
+			pages, err := c.read(ctx, scans...)
 			if err != nil {
 				return err
 			}

@@ -351,8 +351,10 @@ type NodeAssessment struct {
 	// is_absence_unconfirmed says that replica_count is 0 only by routes that may be old:
 	// the node does not answer, and neither does the leader of some range.
 	IsAbsenceUnconfirmed bool `protobuf:"varint,20,opt,name=is_absence_unconfirmed,json=isAbsenceUnconfirmed,proto3" json:"is_absence_unconfirmed,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// blocking_snapshot_count counts the named snapshots, if the node can leave only after its coded chunks are rewritten as copies.
+	BlockingSnapshotCount uint32 `protobuf:"varint,80,opt,name=blocking_snapshot_count,json=blockingSnapshotCount,proto3" json:"blocking_snapshot_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeAssessment) Reset() {
@@ -502,6 +504,13 @@ func (x *NodeAssessment) GetIsAbsenceUnconfirmed() bool {
 		return x.IsAbsenceUnconfirmed
 	}
 	return false
+}
+
+func (x *NodeAssessment) GetBlockingSnapshotCount() uint32 {
+	if x != nil {
+		return x.BlockingSnapshotCount
+	}
+	return 0
 }
 
 // RestartNodeRequest has an effect only on the start of the node that has start_id, so it can be repeated.
@@ -708,7 +717,7 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"hasBacklog\x1a\\\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.nereid.wire.PeerReport.ReplicaR\x05value:\x028\x01J\x04\b\x06\x10\a\"\x93\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.nereid.wire.PeerReport.ReplicaR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xcb\x06\n" +
 	"\x0eNodeAssessment\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12\x19\n" +
 	"\bstart_id\x18\x02 \x01(\x06R\astartId\x12#\n" +
@@ -727,7 +736,8 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	" \x01(\rR\x10servingNodeCount\x12%\n" +
 	"\x0eshortage_bytes\x18\v \x01(\x04R\rshortageBytes\x12:\n" +
 	"\ffullest_node\x18\x19 \x01(\v2\x17.nereid.wire.NodeRecordR\vfullestNode\x124\n" +
-	"\x16is_absence_unconfirmed\x18\x14 \x01(\bR\x14isAbsenceUnconfirmed\"/\n" +
+	"\x16is_absence_unconfirmed\x18\x14 \x01(\bR\x14isAbsenceUnconfirmed\x126\n" +
+	"\x17blocking_snapshot_count\x18P \x01(\rR\x15blockingSnapshotCount\"/\n" +
 	"\x12RestartNodeRequest\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x06R\astartIdB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 

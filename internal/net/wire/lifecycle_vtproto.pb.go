@@ -200,6 +200,7 @@ func (m *NodeAssessment) CloneVT() *NodeAssessment {
 	r.ShortageBytes = m.ShortageBytes
 	r.FullestNode = m.FullestNode.CloneVT()
 	r.IsAbsenceUnconfirmed = m.IsAbsenceUnconfirmed
+	r.BlockingSnapshotCount = m.BlockingSnapshotCount
 	if rhs := m.AbsentAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -654,6 +655,13 @@ func (m *NodeAssessment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlockingSnapshotCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockingSnapshotCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.FullestNode != nil {
 		size, err := m.FullestNode.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1033,6 +1041,9 @@ func (m *NodeAssessment) SizeVT() (n int) {
 	if m.FullestNode != nil {
 		l = m.FullestNode.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BlockingSnapshotCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BlockingSnapshotCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2343,6 +2354,25 @@ func (m *NodeAssessment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockingSnapshotCount", wireType)
+			}
+			m.BlockingSnapshotCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockingSnapshotCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

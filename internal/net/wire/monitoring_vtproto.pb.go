@@ -59,6 +59,7 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.HasRefusedWrite = m.HasRefusedWrite
 	r.HasDamagedChunks = m.HasDamagedChunks
 	r.HasDivergedStore = m.HasDivergedStore
+	r.SnapshotCatalog = m.SnapshotCatalog.CloneVT()
 	if rhs := m.SessionCount; rhs != nil {
 		tmpVal := *rhs
 		r.SessionCount = &tmpVal
@@ -291,6 +292,18 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotCatalog != nil {
+		size, err := m.SnapshotCatalog.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.HasDivergedStore {
 		i--
@@ -912,6 +925,10 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	}
 	if m.HasDivergedStore {
 		n += 3
+	}
+	if m.SnapshotCatalog != nil {
+		l = m.SnapshotCatalog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1795,6 +1812,42 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDivergedStore = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCatalog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SnapshotCatalog == nil {
+				m.SnapshotCatalog = &SnapshotCatalog{}
+			}
+			if err := m.SnapshotCatalog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
