@@ -78,7 +78,7 @@ func (g *barrierGate) endBarrier(attemptID int64) error {
 
 func (s *Store) handleBarrier(ctx context.Context, request *wire.BarrierRequest, _ *buffer.Buffer) (_ rpc.Message, _ *buffer.Buffer, err error) {
 	switch request.Action {
-	case wire.BarrierRequest_CONNECT:
+	case wire.BarrierRequest_PROBE:
 	case wire.BarrierRequest_BEGIN:
 		err = s.barriers.beginBarrier(request.AttemptId, time.Duration(request.TimeoutNanoseconds))
 	case wire.BarrierRequest_END:

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/kvserver"
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
@@ -99,7 +101,7 @@ func TestSnapshotFollowsRealTimeOrderDespiteClockOffsets(t *testing.T) {
 func TestSlowNodeGivesUpItsRangesAndDelaysNoCommitForLong(t *testing.T) {
 	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
 		slowIndex := f.WaitForLeader(counterGroups[0])
-		f.delayCalls(namedsnapshot.MethodControlBarrier, time.Minute, time.Minute, f.GetNodeName(slowIndex))
+		f.delayCalls(namedsnapshot.MethodControlBarrier, time.Second, time.Second, f.GetNodeName(slowIndex))
 		stop := f.startAlternatingIncrements()
 		f.requireRealTimeOrder(f.createSnapshot("snapshot"))
 		require.Less(t, stop(), 500*time.Millisecond)
@@ -130,7 +132,7 @@ func (f *fixture) interceptCall(address string, callIndex int64, delay time.Dura
 	return intercepted
 }
 
-var attemptCalls = []string{"acquire", "connect", "begin", "end", "persist"}
+var attemptCalls = []string{"acquire", "connect", "probe", "begin", "end", "persist"}
 
 func (f *fixture) startCreation(name string) (wait func() (*wire.NamedSnapshot, error)) {
 	var snapshot *wire.NamedSnapshot
@@ -239,32 +241,40 @@ func TestCreationFailsWithTheCauseWhileARangeIsUnavailable(t *testing.T) {
 	})
 }
 
-func TestSnapshotIncludesAllOrNoneOfATransactionDuringSplits(t *testing.T) {
-	// Each group needs several log entries for its part of the transaction.
-	const keyCount = 8500
+func TestNodeThatResumesByItselfFailsTheAttempt(t *testing.T) {
 	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
-		f.Network.SetLatency(15*time.Millisecond, 10*time.Millisecond)
-		var operations []*wire.Operation
-		for _, group := range counterGroups {
-			for index := range keyCount {
-				operations = append(operations, kvclient.Update(group, fmt.Append(nil, index), kvclient.AddToField(0, 1)))
-			}
+		f.initializeCatalog()
+		f.interceptCall(f.GetNodeName(f.WaitForLeader(counterGroups[0])), int64(slices.Index(attemptCalls, "end")), 400*time.Millisecond)
+		stop := f.startAlternatingIncrements()
+		require.EqualValues(t, 2, f.createSnapshot("snapshot").AttemptCount)
+		require.Less(t, stop(), 350*time.Millisecond)
+	})
+}
+
+func TestSnapshotIncludesAllOrNoneOfAMultiEntryTransactionDuringASplit(t *testing.T) {
+	const keyCount = kvserver.CostLimit / mvcc.RowCost
+	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
+		operations := []*wire.Operation{buildIncrement(counterGroups[0])}
+		for index := range keyCount {
+			operations = append(operations, kvclient.Update(counterGroups[1], fmt.Append(nil, index), kvclient.AddToField(0, 1)))
 		}
-		splitGroup := counterGroups[0]
-		defer f.repeatUntilStopped(func() { f.commit(operations...) })()
-		for index := range 3 {
-			wait := f.startCreation(fmt.Sprint(index))
-			for range 3 {
-				splitGroup++
-				f.SplitRange(splitGroup)
-			}
+		f.initializeCatalog()
+		f.commit(operations...)
+		// The transaction and the split begin at each call of an attempt, which is delayed by about one log entry.
+		for callIndex, name := range attemptCalls {
+			address, splitGroup := f.GetNodeName(f.WaitForLeader(counterGroups[0])), counterGroups[1]+100-uint64(callIndex)
+			intercepted, wait := f.interceptCall(address, int64(callIndex), time.Millisecond), f.startCreation(name)
+			<-intercepted
+			var split sync.WaitGroup
+			split.Go(func() { f.SplitRange(splitGroup) })
+			f.commit(operations...)
+			split.Wait()
 			snapshot, err := wait()
 			require.NoError(t, err)
-			results, err := f.readAtSnapshot(snapshot, kvclient.ScanKeys(counterGroups[0], nil, nil, 0), kvclient.ScanKeys(counterGroups[1], nil, nil, 0), kvclient.ReadKey(splitGroup, nil))
+			results, err := f.readAtSnapshot(snapshot, kvclient.ScanKeys(counterGroups[1], nil, nil, 0), kvclient.ReadKey(splitGroup, nil))
 			require.NoError(t, err)
-			rows := slices.Concat(results[0].Rows, results[1].Rows)
-			require.Contains(t, []int{0, 2 * keyCount}, len(rows))
-			require.False(t, slices.ContainsFunc(rows, func(row *wire.Row) bool { return row.Value.GetField(0) != rows[0].Value.GetField(0) }))
+			expected := f.readCounter(snapshot, counterGroups[0])
+			require.Len(t, slices.DeleteFunc(results[0].Rows, func(row *wire.Row) bool { return row.Value.GetField(0) != expected }), keyCount)
 		}
 	})
 }
@@ -277,7 +287,9 @@ func TestSnapshotIncludesDelegatedWritesAndDoesNotDelayTheNextGrant(t *testing.T
 				require.Less(t, writeCount, 20, "grant %d", index)
 				file.writeAt(len(file.expected), 100)
 			}
-			file.writeAt(len(file.expected), 100)
+			for range 100 { // After a delegation with few records, the client itself waits longer.
+				file.writeAt(len(file.expected), 100)
+			}
 			f.requireContent(f.createSnapshot(fmt.Sprint(index)), file.GetInode(), file.expected)
 		}
 		require.NoError(t, file.Close(t.Context()))

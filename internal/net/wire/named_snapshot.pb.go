@@ -193,8 +193,8 @@ const (
 	BarrierRequest_END   BarrierRequest_Action = 1
 	// TRANSFER_LEADERSHIPS makes the node give up its metadata ranges, so that it needs no barrier.
 	BarrierRequest_TRANSFER_LEADERSHIPS BarrierRequest_Action = 2
-	// CONNECT has no effect. It keeps the handshake of the connection out of the pause.
-	BarrierRequest_CONNECT BarrierRequest_Action = 3
+	// PROBE has no effect.
+	BarrierRequest_PROBE BarrierRequest_Action = 3
 )
 
 // Enum value maps for BarrierRequest_Action.
@@ -203,13 +203,13 @@ var (
 		0: "BEGIN",
 		1: "END",
 		2: "TRANSFER_LEADERSHIPS",
-		3: "CONNECT",
+		3: "PROBE",
 	}
 	BarrierRequest_Action_value = map[string]int32{
 		"BEGIN":                0,
 		"END":                  1,
 		"TRANSFER_LEADERSHIPS": 2,
-		"CONNECT":              3,
+		"PROBE":                3,
 	}
 )
 
@@ -1431,19 +1431,19 @@ const file_internal_net_wire_named_snapshot_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\b \x01(\x03R\fhistoryBytes\x1a@\n" +
 	"\x12RetainedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaa\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa8\x02\n" +
 	"\x0eBarrierRequest\x12:\n" +
 	"\x06action\x18\x01 \x01(\x0e2\".nereid.wire.BarrierRequest.ActionR\x06action\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\x03R\tattemptId\x12/\n" +
 	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\x12)\n" +
-	"\x10timestamp_offset\x18\x05 \x01(\x03R\x0ftimestampOffset\"C\n" +
+	"\x10timestamp_offset\x18\x05 \x01(\x03R\x0ftimestampOffset\"A\n" +
 	"\x06Action\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\a\n" +
 	"\x03END\x10\x01\x12\x18\n" +
-	"\x14TRANSFER_LEADERSHIPS\x10\x02\x12\v\n" +
-	"\aCONNECT\x10\x03\"{\n" +
+	"\x14TRANSFER_LEADERSHIPS\x10\x02\x12\t\n" +
+	"\x05PROBE\x10\x03\"{\n" +
 	"\x0fBarrierResponse\x12\x1f\n" +
 	"\vproposer_id\x18\x01 \x01(\x06R\n" +
 	"proposerId\x12\x1c\n" +

@@ -63,6 +63,9 @@ type simulation struct {
 	lockHolder *client
 	// inodes holds the inodes that workloads have created, for range faults to aim at.
 	inodes []uint64
+	// snapshotWorkload is nil, or one of workloads. snapshotCount counts its successful creations.
+	snapshotWorkload *snapshotWorkload
+	snapshotCount    int
 
 	// faultPhase ends when no more faults and bursts may start.
 	faultPhase context.Context
@@ -88,9 +91,9 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	debug.SetGCPercent(200)
 	stepCount := s.history.checkLinearizability(s.reportViolation)
 	// lastRandom depends on the number of scheduling decisions, so it reveals a divergence that no call saw.
-	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s %s steps=%d\n",
+	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s %s snapshots=%d steps=%d\n",
 		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count,
-		s.formatDelegationCounts(), s.formatCodingCounts(), stepCount)
+		s.formatDelegationCounts(), s.formatCodingCounts(), s.snapshotCount, stepCount)
 }
 
 // checkAllocations finds a busy retry loop that advances virtual time. Unlike a timeout, it does not depend on the load of the machine.
@@ -181,14 +184,14 @@ func (s *simulation) runScenario(seed uint64) {
 	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
 	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
 	s.startCluster(seed)
-	s.createWorkloads()
+	s.createWorkloads(seed%snapshotSeedPeriod == 0)
 	ctx, stopMonitor := context.WithCancel(context.Background())
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	defer stopMonitor()
 	monitor.Go(func() { s.monitorPayloads(ctx) })
 	s.runFaultPhase()
-	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkRecoding, s.checkFilesystem, s.checkDelegationsEnd, stopMonitor, s.checkLeaks} {
+	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkSnapshots, s.checkRecoding, s.checkFilesystem, s.checkDelegationsEnd, stopMonitor, s.checkLeaks} {
 		if !s.t.Failed() {
 			check()
 		}
@@ -221,13 +224,17 @@ func (s *simulation) startCluster(seed uint64) {
 	s.cluster.Network.SetLatency(s.scenario.NetworkLatency/2, s.scenario.NetworkLatency)
 }
 
-func (s *simulation) createWorkloads() {
+func (s *simulation) createWorkloads(takesSnapshots bool) {
 	creator := s.newClient()
 	defer creator.close()
 	for _, kind := range workloadKinds {
 		if slices.Contains(s.scenario.Workloads, kind.name) {
 			s.workloads = append(s.workloads, kind.create(s, creator))
 		}
+	}
+	if takesSnapshots {
+		s.snapshotWorkload = newSnapshotWorkload(s, creator)
+		s.workloads = append(s.workloads, s.snapshotWorkload)
 	}
 }
 

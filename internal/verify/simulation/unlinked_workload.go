@@ -31,13 +31,7 @@ func (w *unlinkedFileWorkload) runStep(c *client) {
 func (w *unlinkedFileWorkload) probe(c *client) error { return w.readAfterUnlink(c, 0) }
 
 func (w *unlinkedFileWorkload) readAfterUnlink(c *client, delay time.Duration) (err error) {
-	expiryCount := c.expiryCount
-	defer func() {
-		if errno := fs.GetErrno(err); errno == syscall.ESTALE {
-			c.expectExpiry(expiryCount, err)
-			err = fmt.Errorf("%w: %s", fs.ErrSessionExpired, err.Error())
-		}
-	}()
+	defer c.explainStaleFile(c.expiryCount, &err)
 	w.lastTag++
 	name := fmt.Sprint(w.lastTag)
 	// The largest size spans two intents.
@@ -61,6 +55,14 @@ func (w *unlinkedFileWorkload) readAfterUnlink(c *client, delay time.Duration) (
 		w.reportViolation("unlinked open files", "%s read %d bytes of file %s that differ from the %d written", c.Name, byteCount, name, len(expected))
 	}
 	return err
+}
+
+// explainStaleFile replaces an ESTALE in err by the expiry of a session, which the client must then report.
+func (c *client) explainStaleFile(expiryCount int, err *error) {
+	if fs.GetErrno(*err) == syscall.ESTALE {
+		c.expectExpiry(expiryCount, *err)
+		*err = fmt.Errorf("%w: %s", fs.ErrSessionExpired, (*err).Error())
+	}
 }
 
 func (c *client) publishFile(path string, data []byte) error {

@@ -9,7 +9,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// connectTimeout bounds the wait for a handshake. The barrier then reports that node.
+// connectTimeout bounds the wait for a handshake.
 const connectTimeout = 2 * time.Second
 
 // creation runs the attempts of one request.
@@ -26,9 +26,10 @@ func (c *creation) runAttempt(ctx context.Context, attemptID int64, listing *wir
 	if err != nil {
 		return cut{}, fmt.Errorf("acquire the holds: %w", err)
 	}
-	chosen, err := c.runBarrier(ctx, attemptID, acquired)
-	if err != nil {
-		return cut{}, fmt.Errorf("pause the commits: %w", err)
+	chosen, barrier := c.runBarrier(ctx, attemptID, acquired)
+	if barrier.err != nil {
+		c.transferLeaderships(ctx, c.failures.recordFailure(barrier.failedAddresses, len(c.nodes.ListLiveAddresses())))
+		return cut{}, fmt.Errorf("pause the commits: %w", barrier.err)
 	}
 	persisted, err := c.nodes.runStep(ctx, &wire.NamedSnapshotCommand{Action: wire.NamedSnapshotCommand_PERSIST, AttemptId: attemptID, Timestamp: chosen.timestamp})
 	if err != nil {
@@ -37,21 +38,26 @@ func (c *creation) runAttempt(ctx context.Context, attemptID int64, listing *wir
 	return chosen, chosen.checkProposers(persisted.ProposerIds)
 }
 
-func (c *creation) runBarrier(ctx context.Context, attemptID int64, acquired *stepResult) (cut, error) {
-	timeout := c.failures.getBarrierTimeout()
-	c.nodes.controlBarrier(ctx, acquired.leaderAddresses, &wire.BarrierRequest{Action: wire.BarrierRequest_CONNECT}, connectTimeout)
+// runBarrier also returns the first failed request, or else the last.
+func (c *creation) runBarrier(ctx context.Context, attemptID int64, acquired *stepResult) (cut, barrierResult) {
+	addresses, timeout := acquired.leaderAddresses, c.failures.getBarrierTimeout()
+	answerTimeout := timeout * 3 / 4
+	// The first probe opens the connections. The second finds a slow node before any commit waits for it.
+	probe := &wire.BarrierRequest{Action: wire.BarrierRequest_PROBE}
+	c.nodes.controlBarrier(ctx, addresses, probe, connectTimeout)
+	if probed := c.nodes.controlBarrier(ctx, addresses, probe, answerTimeout); probed.err != nil {
+		return cut{}, probed
+	}
 	begin := &wire.BarrierRequest{Action: wire.BarrierRequest_BEGIN, AttemptId: attemptID, TimeoutNanoseconds: int64(timeout)}
-	result := c.nodes.controlBarrier(ctx, acquired.leaderAddresses, begin, timeout*3/4)
-	chosen := chooseCut(acquired.Timestamp, result.responses)
+	begun := c.nodes.controlBarrier(ctx, addresses, begin, answerTimeout)
+	chosen := chooseCut(acquired.Timestamp, begun.responses)
 	// After a failure, this only resumes the other nodes early.
 	end := &wire.BarrierRequest{Action: wire.BarrierRequest_END, AttemptId: attemptID, Timestamp: chosen.timestamp, TimestampOffset: chosen.timestampOffset}
-	if endResult := c.nodes.controlBarrier(ctx, acquired.leaderAddresses, end, 2*timeout); result.err == nil {
-		result = endResult
+	ended := c.nodes.controlBarrier(ctx, addresses, end, 2*timeout)
+	if begun.err != nil {
+		return cut{}, begun
 	}
-	if result.err != nil {
-		c.transferLeaderships(ctx, c.failures.recordFailure(result.failedAddresses, len(c.nodes.ListLiveAddresses())))
-	}
-	return chosen, result.err
+	return chosen, ended
 }
 
 func (c *creation) transferLeaderships(ctx context.Context, slowAddresses []string) {

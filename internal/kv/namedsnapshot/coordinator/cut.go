@@ -68,7 +68,7 @@ func (f *barrierFailures) recordFailure(failedAddresses []string, liveNodeCount 
 		f.countsByAddress = map[string]int{}
 	}
 	for _, address := range failedAddresses {
-		if f.countsByAddress[address]++; f.countsByAddress[address] == maxNodeFailureCount {
+		if f.countsByAddress[address]++; f.countsByAddress[address] >= maxNodeFailureCount {
 			slowAddresses = append(slowAddresses, address)
 		}
 	}
