@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: Some chunks are unreadable, or would be after one more lost disk.
           action: Start the nodes that are down, and stop no other. `nereid status` counts the chunks.
+      - alert: NereidSnapshotScheduleFailing
+        expr: max(nereid_snapshots_schedule_failing) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A scheduled snapshot is due and could not be created.
+          action: Run `nereid status`, which names the cause.
       - alert: NereidFrequentElections
         # Splits and transfers also count, so the limit is relative to the number of ranges.
         expr: sum(increase(nereid_elections_won_total[10m])) > 2 * sum(nereid_ranges_led)
