@@ -96,7 +96,7 @@ func startMount(
 	}
 	caller.RecordMount(connection.GetDevice())
 	server := newServer(config, connection, gate, kernel)
-	return startServing(server, wrapHandler(server.addSnapshots(snapshotRoot)))
+	return startServing(server, server.addSnapshots(wrapHandler(server), snapshotRoot))
 }
 
 // startServing passes the requests of the connection of server to handler.

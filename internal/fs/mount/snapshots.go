@@ -28,32 +28,35 @@ func openSnapshotRoot(ctx context.Context, config Config) (*snapshotdir.Root, er
 	return &snapshotdir.Root{Snapshot: snapshot, Attributes: attributes}, nil
 }
 
-// addSnapshots returns the handler that serves the snapshots, and passes the other requests to s. root may be nil.
-func (s *server) addSnapshots(root *snapshotdir.Root) fuse.RawFileSystem {
+// addSnapshots returns the handler that serves the snapshots, and passes the other requests to liveHandler. root may be nil.
+func (s *server) addSnapshots(liveHandler fuse.RawFileSystem, root *snapshotdir.Root) fuse.RawFileSystem {
 	snapshots := snapshotdir.NewServer(snapshotdir.Config{
-		FileSystem: s.fileSystem, Connection: s.connection, Live: liveServer{s}, Root: root,
+		FileSystem: s.fileSystem, Connection: s.connection, Live: liveServer{liveHandler, s}, Root: root,
 	})
 	s.background.Go(func() { snapshots.RunSweeps(s.ctx) })
 	return snapshots
 }
 
 // liveServer implements snapshotdir.LiveServer.
-type liveServer struct{ *server }
-
-func (s liveServer) ServeRequest(header *fuse.InHeader, handler func(context.Context) error) fuse.Status {
-	if err := s.admitCaller(header); err != nil {
-		return s.getStatus(header, err)
-	}
-	ctx := s.beginRequest(smallRequestLength)
-	ctx.header = header
-	defer s.endRequest(ctx, header)
-	return s.getRequestStatus(ctx, handler(ctx))
+type liveServer struct {
+	fuse.RawFileSystem
+	server *server
 }
 
-func (s liveServer) IsGateThread(threadID uint32) bool { return s.gate.IsOwnThread(threadID) }
+func (l liveServer) ServeRequest(header *fuse.InHeader, handler func(context.Context) error) fuse.Status {
+	if err := l.server.admitCaller(header); err != nil {
+		return l.server.getStatus(header, err)
+	}
+	ctx := l.server.beginRequest(smallRequestLength)
+	ctx.header = header
+	defer l.server.endRequest(ctx, header)
+	return l.server.getRequestStatus(ctx, handler(ctx))
+}
 
-func (s liveServer) FindInode(nodeID uint64) uint64 {
-	if target := s.findNode(nodeID); target != nil {
+func (l liveServer) IsGateThread(threadID uint32) bool { return l.server.gate.IsOwnThread(threadID) }
+
+func (l liveServer) FindInode(nodeID uint64) uint64 {
+	if target := l.server.findNode(nodeID); target != nil {
 		return target.Inode
 	}
 	return 0
@@ -68,8 +71,8 @@ func (liveServer) EncodeAttributes(attributes *fs.Attributes) (basic fuse.Attr, 
 	return basic, encodeStatx(&basic, attributes)
 }
 
-func (s liveServer) CopyFromSnapshot(input *fuse.CopyFileRangeIn, source *fs.SnapshotReader, length int64) (uint32, fuse.Status) {
-	return s.serveCopy(input, func(ctx context.Context, destination *fs.File, maxLength int64) (int64, error) {
+func (l liveServer) CopyFromSnapshot(input *fuse.CopyFileRangeIn, source *fs.SnapshotReader, length int64) (uint32, fuse.Status) {
+	return l.server.serveCopy(input, func(ctx context.Context, destination *fs.File, maxLength int64) (int64, error) {
 		return destination.CopySnapshotRange(ctx, getCredentials(&input.InHeader), source, int64(input.OffIn), int64(input.OffOut), min(length, maxLength))
 	})
 }
