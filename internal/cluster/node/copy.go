@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,6 @@ import (
 
 // See journal/design/restored-disks.md for what these intervals cost and leave open.
 const (
-	// externalRenameTimeout is how long a sync of the log waits for the marker on a stalled system disk.
-	externalRenameTimeout = 100 * time.Millisecond
 	// markerSyncInterval bounds the renames that a power loss undoes.
 	markerSyncInterval = 200 * time.Millisecond
 	// formerAddressTimeout delays the first start at a new address, if nothing answers at the former one.
@@ -40,12 +39,10 @@ type copyDetector struct {
 	// internal is in the store, and reveals restored files.
 	internal *marker
 	// external is in Config.MarkerDirectory, or nil without one, and reveals a rollback of the store's
-	// whole filesystem. Its errors are only logged, because a full system disk must not stop a node.
-	external atomic.Pointer[marker]
+	// whole filesystem.
+	external atomic.Pointer[externalMarker]
 	// durableEnd is a wal.Position.
 	durableEnd atomic.Uint64
-	// isExternalRenaming is set while a rename of external that a sync has started is running.
-	isExternalRenaming atomic.Bool
 }
 
 func newCopyDetector(config Config) *copyDetector {
@@ -54,27 +51,19 @@ func newCopyDetector(config Config) *copyDetector {
 
 func (d *copyDetector) getDurableEnd() wal.Position { return wal.Position(d.durableEnd.Load()) }
 
-// observeSync runs before the records up to end are acknowledged.
-func (d *copyDetector) observeSync(end wal.Position) {
-	d.durableEnd.Store(uint64(end))
+// observeWrite implements wal.Config.OnWrite. Both markers have frame.End when onSync returns.
+func (d *copyDetector) observeWrite(frame wal.PendingFrame) (onSync func()) {
 	external := d.external.Load()
-	// A stalled system disk delays only the first sync that meets it.
-	if external == nil || d.isExternalRenaming.Swap(true) {
-		d.internal.advanceTo(end)
-		return
+	var frameWrite <-chan bool
+	if external != nil {
+		frameWrite = external.startWrite(frame, false)
 	}
-	isRenamed := make(chan struct{})
-	go func() {
-		if external.advanceTo(end) != 0 {
-			external.syncName()
+	return func() {
+		d.durableEnd.Store(uint64(frame.End))
+		d.internal.advanceTo(frame.End)
+		if external != nil && !waitForWrite(frameWrite) {
+			waitForWrite(external.startWrite(wal.PendingFrame{End: frame.End}, true))
 		}
-		d.isExternalRenaming.Store(false)
-		close(isRenamed)
-	}()
-	d.internal.advanceTo(end)
-	select {
-	case <-isRenamed:
-	case <-time.After(externalRenameTimeout):
 	}
 }
 
@@ -102,15 +91,25 @@ func listRestoredClusterIDs(config Config, nodeID uint64) (clusterIDs []uint64) 
 	return clusterIDs
 }
 
-// examineStore applies to store what the markers show. recoveredEnd is the end of the log before this start wrote to it.
-func (d *copyDetector) examineStore(store *identity.Store, recoveredEnd wal.Position) error {
+// errFrameRestored asks the caller of examineStore to open the engine again.
+var errFrameRestored = errors.New("the last frame of the write-ahead log was restored from the marker")
+
+// examineStore applies to store what the markers show. recoveredEnd is the end of the
+// log before this start wrote to it, and restoreFrame is engine.Engine.RestoreFrame.
+func (d *copyDetector) examineStore(store *identity.Store, recoveredEnd wal.Position, restoreFrame func([]byte) (bool, error)) error {
 	d.durableEnd.CompareAndSwap(0, uint64(recoveredEnd))
 	record := store.GetRecord()
 	originals, copies, err := d.internal.listNames()
 	if err != nil {
 		return fmt.Errorf("read the marker of the store: %w", err)
 	}
-	names := d.openExternalMarker(record)
+	lastFrame := d.openExternalMarker(record)
+	if lastFrame.End > recoveredEnd && lastFrame.Content != nil {
+		if isRestored, err := restoreFrame(lastFrame.Content); isRestored || err != nil {
+			return cmp.Or(err, errFrameRestored)
+		}
+	}
+	names := []markerName{{position: lastFrame.End}}
 	if !record.Restore.GetIsPending() { // Until then, the internal markers may be those of the discarded history.
 		names = slices.Concat(names, originals, copies)
 	}
@@ -141,18 +140,14 @@ func (d *copyDetector) examineStore(store *identity.Store, recoveredEnd wal.Posi
 	return errors.Join(d.internal.removeNames(originals), store.SupersedeClusters(listRestoredClusterIDs(d.config, record.NodeId)))
 }
 
-// openExternalMarker sets external, and returns its names.
-func (d *copyDetector) openExternalMarker(record *wire.NodeIdentity) []markerName {
+// openExternalMarker sets external, and returns the last frame that it has recorded.
+func (d *copyDetector) openExternalMarker(record *wire.NodeIdentity) wal.PendingFrame {
 	if d.config.MarkerDirectory == "" {
-		return nil
+		return wal.PendingFrame{}
 	}
-	external := newMarker(d.config, d.config.FS.PathJoin(d.config.MarkerDirectory, getExternalMarkerName(record)))
-	originals, copies, err := external.listNames()
-	if err != nil {
-		external.logError(err)
-	}
+	external := newExternalMarker(d.config, getExternalMarkerName(record))
 	d.external.Store(external)
-	return slices.Concat(originals, copies)
+	return external.readLastFrame()
 }
 
 // listCopiedMembers returns the nodes in the membership file, unless that file is later than the log, which ends at recoveredEnd.
@@ -166,9 +161,7 @@ func listCopiedMembers(config Config, recoveredEnd wal.Position) []*wire.NodeRec
 
 func (d *copyDetector) activateMarkers() error {
 	if external := d.external.Load(); external != nil {
-		if err := external.activate(d.getDurableEnd()); err != nil {
-			external.logError(err)
-		}
+		external.activate(d.getDurableEnd())
 	}
 	return d.internal.activate(d.getDurableEnd())
 }
@@ -181,6 +174,14 @@ func (d *copyDetector) runMarkers(ctx context.Context) {
 	}
 	d.internal.followLog(ctx, markerSyncInterval, d.getDurableEnd)
 	tasks.Wait()
+}
+
+// close follows the last sync of the log.
+func (d *copyDetector) close() error {
+	if external := d.external.Swap(nil); external != nil {
+		return external.close()
+	}
+	return nil
 }
 
 // checkFormerAddress refuses a copy whose original still runs. The peers could take a current copy for a move of the original.

@@ -25,7 +25,7 @@
 //
 // A node whose data directory is a copy cannot rely on meeting a peer that saw its
 // latest writes, so its replicas stay stopped until all peers have answered. It
-// recognizes a copy by markers that follow the write-ahead log (copy.go, marker.go).
+// recognizes a copy by markers that follow the write-ahead log (copy.go, *marker*.go).
 // verification.go ends that wait. The offline commands Restore and Reset are in restore.go.
 //
 // # Data directory
@@ -33,6 +33,7 @@
 //	store/engine      the Pebble instance, with the identity
 //	store/fence       the proof that the store is outdated, or the space for it
 //	store/marker      the marker of the store
+//	store/marker-key  encrypts the frame of the log that the marker directory holds
 //	store/membership  the node ID, the manifest and the peers, readable without the engine
 //	store/payload     the payload store
 //	stale-NODE_ID     a former store

@@ -22,6 +22,7 @@ const (
 	engineDirectoryName  = "engine"
 	payloadDirectoryName = "payload"
 	markerDirectoryName  = "marker"
+	markerKeyFileName    = "marker-key"
 	membershipFileName   = "membership"
 )
 
@@ -134,7 +135,7 @@ func (i *instance) openStore() (err error) {
 		return err
 	}
 	engineConfig := buildEngineConfig(config)
-	engineConfig.OnSync, engineConfig.OnCorruption = i.copyDetector.observeSync, i.fail
+	engineConfig.OnWrite, engineConfig.OnCorruption = i.copyDetector.observeWrite, i.fail
 	if i.engine, err = engine.Open(engineConfig); err != nil {
 		return err
 	}
@@ -145,7 +146,10 @@ func (i *instance) openStore() (err error) {
 	if err := i.identity.ReserveFence(); err != nil {
 		config.Logger.Error("the space for a fence cannot be reserved", "error", err)
 	}
-	if err := i.copyDetector.examineStore(i.identity, recoveredEnd); err != nil {
+	if err := i.copyDetector.examineStore(i.identity, recoveredEnd, i.engine.RestoreFrame); errors.Is(err, errFrameRestored) {
+		config.Logger.Info(err.Error())
+		return i.reopenStore()
+	} else if err != nil {
 		return err
 	}
 	if err := i.recordFormerAddress(); err != nil || i.isFenced() {
@@ -159,6 +163,15 @@ func (i *instance) openStore() (err error) {
 	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
 	i.payloads, err = openPayloads(config, i.engine, storeDirectory, i.recordRefusedWrite)
 	return err
+}
+
+func (i *instance) reopenStore() error {
+	previous := i.engine
+	i.engine, i.identity = nil, nil
+	if err := previous.Close(); err != nil {
+		return err
+	}
+	return i.openStore()
 }
 
 func (i *instance) isFenced() bool { return i.identity.GetState() == identity.Fenced }
@@ -236,7 +249,7 @@ func (i *instance) close() error {
 		errs = append(errs, i.payloads.Close())
 	}
 	if i.engine != nil {
-		errs = append(errs, i.engine.Close())
+		errs = append(errs, i.engine.Close(), i.copyDetector.close())
 	}
 	return errors.Join(errs...)
 }

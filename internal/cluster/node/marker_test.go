@@ -40,13 +40,14 @@ func TestBothMarkersNameEverySyncBeforeItIsAcknowledged(t *testing.T) {
 	synctest.Test(t, testMarkerLag)
 }
 
-// testMarkerLag needs virtual time, in which no rename exceeds externalRenameTimeout.
+// testMarkerLag needs virtual time, in which no rename exceeds externalWriteTimeout.
 func testMarkerLag(t *testing.T) {
 	detector := newCopyDetector(Config{DataDirectory: t.TempDir(), MarkerDirectory: t.TempDir()}.applyDefaults())
-	require.NoError(t, detector.examineStore(openMemberStore(t), 0))
+	require.NoError(t, detector.examineStore(openMemberStore(t), 0, nil))
+	defer detector.close()
 	for end := wal.Position(1); end <= 20; end++ {
-		detector.observeSync(end)
-		for _, m := range []*marker{detector.internal, detector.external.Load()} {
+		detector.observeWrite(wal.PendingFrame{End: end, Content: make([]byte, end*slotBytes/10)})()
+		for _, m := range []*marker{detector.internal, detector.external.Load().marker} {
 			originals, copies, err := m.listNames()
 			require.NoError(t, err)
 			require.Equal(t, end, append(originals, copies...)[0].position, m.directory)
@@ -59,14 +60,14 @@ func TestRollbackOfTheLastSyncBeforeAPowerLossIsDetected(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		config := Config{FS: disk, DataDirectory: "/data", MarkerDirectory: "/markers"}.applyDefaults()
 		detector := newCopyDetector(config)
-		require.NoError(t, detector.examineStore(openMemberStore(t), 0))
-		detector.observeSync(1)
-		detector.observeSync(2)
+		require.NoError(t, detector.examineStore(openMemberStore(t), 0, nil))
+		detector.observeWrite(wal.PendingFrame{End: 1})()
+		detector.observeWrite(wal.PendingFrame{End: 2})()
 
 		config.FS = disk.CrashClone(vfs.CrashCloneCfg{})
 		restarted := newCopyDetector(config)
 		store := openMemberStore(t)
-		require.NoError(t, restarted.examineStore(store, 1))
+		require.NoError(t, restarted.examineStore(store, 1, nil))
 		require.Contains(t, store.GetFence().GetEvidence(), "its write-ahead log ends before a marker")
 	})
 }

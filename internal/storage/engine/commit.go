@@ -121,6 +121,11 @@ func (e *Engine) Sync() error {
 	return nil
 }
 
+// RestoreFrame is wal.Log.RestoreFrame. After a result of true, the caller must close the engine.
+func (e *Engine) RestoreFrame(content []byte) (isRestored bool, err error) {
+	return e.log.RestoreFrame(content)
+}
+
 // replayLog commits the logged batches that Pebble had not flushed.
 func (e *Engine) replayLog(flushed checkpoint) error {
 	e.firstAttachment.Store(uint64(flushed.firstAttachment))

@@ -51,8 +51,8 @@ type Config struct {
 	// OnFatal, if not nil, is called by Engine.Fail before it panics. It should
 	// exit the process.
 	OnFatal func(error)
-	// OnSync is wal.Config.OnSync.
-	OnSync func(end wal.Position)
+	// OnWrite is wal.Config.OnWrite.
+	OnWrite func(frame wal.PendingFrame) (onSync func())
 	// OnCorruption receives an ErrCorrupt each time that a read, a compaction or
 	// the scrub finds damage, before that operation fails. It must not block.
 	// The default is Engine.Fail.
@@ -164,7 +164,7 @@ func (e *Engine) openFiles(options *pebble.Options) (err error) {
 		SegmentBytes:  int(e.GetSegmentBytes()),
 		MaxSpareCount: maxReleasableSegmentCount,
 		OnSpareExpiry: e.checkpointSignal.notify,
-		OnSync:        e.config.OnSync,
+		OnWrite:       e.config.OnWrite,
 		Logger:        e.config.Logger,
 		OnSegmentFull: func() {
 			e.syncSignal.notify()

@@ -32,8 +32,9 @@ type Config struct {
 	Logger        *slog.Logger
 	// OnSegmentFull is called when the records continue in the next segment. It must not block.
 	OnSegmentFull func()
-	// OnSync, if not nil, receives each new durable end before any SyncTo reports it.
-	OnSync func(end Position)
+	// OnWrite, if not nil, precedes the write of each frame, whose Content is valid only during
+	// the call. onSync is called once the frame is durable, before any SyncTo reports that.
+	OnWrite func(frame PendingFrame) (onSync func())
 }
 
 // Log is safe for concurrent use once Recover has returned.
@@ -156,15 +157,18 @@ func (l *Log) writeNextFrame() (err error) {
 		}
 	}
 	blocks := next.encode(l.active.salt)
-	if _, err = l.active.file.WriteAt(blocks, next.position.getOffset()); err == nil {
-		err = l.active.file.SyncData()
+	onSync := func() {}
+	if l.config.OnWrite != nil {
+		pending := PendingFrame{End: next.getEnd(), Salt: l.active.salt}
+		if next.position.getOffset() != 0 {
+			pending.Content = next.content
+		}
+		onSync = l.config.OnWrite(pending)
 	}
-	if err != nil {
+	if err := writeDurably(l.active.file, blocks, next.position.getOffset()); err != nil {
 		return fmt.Errorf("write log segment %s: %w", l.segments.getPath(l.active.segment), err)
 	}
-	if l.config.OnSync != nil {
-		l.config.OnSync(next.getEnd())
-	}
+	onSync()
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

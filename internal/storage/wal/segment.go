@@ -218,19 +218,24 @@ func (s *segmentSet) countFiles() int {
 	return len(s.live) + len(s.spares)
 }
 
-func (s *segmentSet) readAt(content []byte, position Position) error {
+func (s *segmentSet) findLive(number uint64) (_ segment, isFound bool) {
 	s.mutex.Lock()
-	index, isFound := slices.BinarySearchFunc(s.live, position.GetSegmentNumber(), func(candidate segment, number uint64) int {
+	defer s.mutex.Unlock()
+	index, isFound := slices.BinarySearchFunc(s.live, number, func(candidate segment, number uint64) int {
 		return cmp.Compare(candidate.number, number)
 	})
 	if !isFound {
-		s.mutex.Unlock()
+		return segment{}, false
+	}
+	return s.live[index], true
+}
+
+func (s *segmentSet) readAt(content []byte, position Position) error {
+	source, isFound := s.findLive(position.GetSegmentNumber())
+	if !isFound {
 		return newCorruptionError(position, "is in a missing segment")
 	}
-	path := s.getPath(s.live[index])
-	s.mutex.Unlock()
-
-	file, err := s.config.FS.Open(path)
+	file, err := s.config.FS.Open(s.getPath(source))
 	if err != nil {
 		return err
 	}
