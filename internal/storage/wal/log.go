@@ -51,12 +51,13 @@ type Log struct {
 	// sealed holds the frames that await their write, in order. open follows them and receives records.
 	sealed []frame
 	open   frame
-
-	// writeLock is held during a write and its sync, and guards the remaining fields.
-	writeLock chan struct{}
-	active    openSegment
+	// currentGroup is writing, or is about to. nextGroup waits for it. Each may be nil.
+	currentGroup, nextGroup *syncGroup
 	// err is the first failure. The kernel may have discarded the dirty pages, so a retry could succeed without the data.
 	err error
+
+	// active belongs to the writer of currentGroup.
+	active openSegment
 }
 
 // Open lists the segments in config.Directory. Recover must precede Append.
@@ -65,7 +66,7 @@ func Open(config Config) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Log{config: config, segments: segments, writeLock: make(chan struct{}, 1)}, nil
+	return &Log{config: config, segments: segments}, nil
 }
 
 // GetEnd returns the position after the last record.
@@ -126,28 +127,7 @@ func (l *Log) beginFrame(position Position) {
 	l.open = frame{position: position, previousEnd: l.GetEnd(), content: make([]byte, frameHeaderBytes)}
 }
 
-// SyncTo makes the records before end durable. end is at most GetEnd(). After
-// one failure, every call that needs a write fails.
-func (l *Log) SyncTo(end Position) error {
-	if l.durableEnd.Load() >= uint64(end) {
-		return nil
-	}
-	l.writeLock <- struct{}{}
-	defer func() { <-l.writeLock }()
-	for l.err == nil && l.durableEnd.Load() < uint64(end) {
-		l.err = l.writeNextFrame()
-	}
-	return l.err
-}
-
-func (l *Log) writeNextFrame() (err error) {
-	l.mutex.Lock()
-	if len(l.sealed) == 0 {
-		l.sealFrame()
-	}
-	next := l.sealed[0]
-	l.mutex.Unlock()
-
+func (l *Log) writeFrame(next frame) (err error) {
 	if next.position.getOffset() == 0 {
 		if err := l.active.close(); err != nil {
 			return err
@@ -169,14 +149,6 @@ func (l *Log) writeNextFrame() (err error) {
 		return fmt.Errorf("write log segment %s: %w", l.segments.getPath(l.active.segment), err)
 	}
 	onSync()
-
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	// Append would spin while it found a durable frame in sealed.
-	l.durableEnd.Store(uint64(next.getEnd()))
-	l.sealed[copy(l.sealed, l.sealed[1:])] = frame{}
-	l.sealed = l.sealed[:len(l.sealed)-1]
-	next.memory.Release()
 	return nil
 }
 

@@ -58,7 +58,7 @@ type segmentSet struct {
 	spares []segment
 
 	// prepared receives the result of the one preparation in progress. It is nil
-	// if there is none, and belongs to the holder of Log.writeLock.
+	// if there is none, and belongs to the writer of Log.currentGroup.
 	prepared chan preparation
 }
 
