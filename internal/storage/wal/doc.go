@@ -8,7 +8,8 @@
 //
 // A sync that extends a file must also write metadata, which doubles its latency.
 // The next segment is therefore prepared in the background: it is a released
-// segment under a new name, or a new file of zeros. The name holds the segment's
+// segment under a new name, or a new file of zeros. While frames are large, a new file
+// is only allocated, because zeros would double the bytes. The name holds the segment's
 // number and a random salt of its checksums, so nothing that the file held
 // before, user data included, is a valid frame.
 //

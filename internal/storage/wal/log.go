@@ -132,10 +132,11 @@ func (l *Log) writeFrame(next frame) (err error) {
 		if err := l.active.close(); err != nil {
 			return err
 		}
-		if l.active, err = l.segments.takePrepared(); err != nil {
+		if l.active, err = l.segments.takePrepared(l.active); err != nil {
 			return err
 		}
 	}
+	l.active.frameCount++
 	blocks := next.encode(l.active.salt)
 	onSync := func() {}
 	if l.config.OnWrite != nil {

@@ -30,7 +30,7 @@ func (l *Log) Recover(start Position, visit func(position Position, record []byt
 	l.durableEnd.Store(uint64(end))
 	l.end.Store(uint64(end))
 	l.beginFrame(GetSegmentStart(nextNumber))
-	l.segments.startPreparing(nextNumber)
+	l.segments.startPreparing(nextNumber, false)
 	return nil
 }
 

@@ -21,6 +21,8 @@ const (
 	segmentNameFormat = "%08x-%08x.wal"
 	// zeroFillBytes is the size of each write that fills a new segment.
 	zeroFillBytes = 256 << 10
+	// largeFrameBytes is the mean size from which the syncs of metadata in a new segment cost less than its zeros.
+	largeFrameBytes = 64 << 10
 	// SpareLifetime is how long a spare beyond Config.MaxSpareCount waits for reuse. A busy log releases
 	// dozens of segments at once. Replacing them with new ones would write each byte twice, first as zeros.
 	SpareLifetime = 10 * time.Second
@@ -37,6 +39,8 @@ type openSegment struct {
 	segment
 	// file is nil in the zero value.
 	file vfs.File
+	// frameCount is the number of frames that were written to file.
+	frameCount int
 }
 
 func (s *openSegment) close() error {
@@ -91,11 +95,11 @@ func (s *segmentSet) getPath(target segment) string {
 	return s.config.FS.PathJoin(s.config.Directory, target.getName())
 }
 
-func (s *segmentSet) startPreparing(number uint64) {
+func (s *segmentSet) startPreparing(number uint64, hasLargeFrames bool) {
 	prepared := make(chan preparation, 1)
 	s.prepared = prepared
 	go func() {
-		opened, err := s.prepareSegment(number)
+		opened, err := s.prepareSegment(number, hasLargeFrames)
 		if err != nil {
 			err = errors.Join(fmt.Errorf("prepare log segment %s: %w", s.getPath(opened.segment), err), opened.close())
 		}
@@ -103,11 +107,12 @@ func (s *segmentSet) startPreparing(number uint64) {
 	}()
 }
 
-// takePrepared returns the next segment, and starts to prepare the one after it.
-func (s *segmentSet) takePrepared() (openSegment, error) {
+// takePrepared returns the segment after previous, and starts to prepare the following one.
+func (s *segmentSet) takePrepared(previous openSegment) (openSegment, error) {
 	result := <-s.prepared
 	if s.prepared = nil; result.err == nil {
-		s.startPreparing(result.number + 1)
+		hasLargeFrames := previous.frameCount > 0 && s.config.SegmentBytes/previous.frameCount >= largeFrameBytes
+		s.startPreparing(result.number+1, hasLargeFrames)
 	}
 	return result.openSegment, result.err
 }
@@ -121,8 +126,8 @@ func (s *segmentSet) stopPreparing() error {
 	return errors.Join(result.err, result.close())
 }
 
-// prepareSegment returns once the name and the blocks of the file are durable.
-func (s *segmentSet) prepareSegment(number uint64) (opened openSegment, err error) {
+// prepareSegment returns once the file has its blocks and a durable name.
+func (s *segmentSet) prepareSegment(number uint64, hasLargeFrames bool) (opened openSegment, err error) {
 	var salt [4]byte
 	rand.Read(salt[:])
 	opened.segment = segment{number: number, salt: binary.LittleEndian.Uint32(salt[:])}
@@ -149,6 +154,10 @@ func (s *segmentSet) prepareSegment(number uint64) (opened openSegment, err erro
 	}
 	if err == nil {
 		err = directio.Enable(opened.file)
+	}
+	if err == nil && hasLargeFrames {
+		// After a failure, fillWithZeros extends the file. Its writes can wait for space.
+		_ = directio.Preallocate(opened.file, 0, int64(s.config.SegmentBytes))
 	}
 	if err == nil {
 		err = fillWithZeros(opened.file, int64(s.config.SegmentBytes))
