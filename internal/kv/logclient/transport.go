@@ -18,6 +18,8 @@ const (
 	maxLogFlightBytes = 4 << 20
 	// maxLogCallBytes limits the data of a call.
 	maxLogCallBytes = wire.MaxLogRecordBytes
+	// Up to maxDirectCallBytes, the writing goroutine encrypts and sends the copies itself, in less time than another takes to wake.
+	maxDirectCallBytes = 64 << 10
 	// latencyWeight is the inverse of the share of one call in the average latency.
 	latencyWeight = 16
 )
@@ -92,7 +94,11 @@ type logCall struct {
 }
 
 func (c *logCall) isFull() bool {
-	return c.hasOmittedRecord || c.dataBytes+len(c.data)*wire.LogRecordOverheadBytes >= maxLogCallBytes
+	return c.hasOmittedRecord || c.getChargedBytes() >= maxLogCallBytes
+}
+
+func (c *logCall) getChargedBytes() int {
+	return c.dataBytes + len(c.data)*wire.LogRecordOverheadBytes
 }
 
 func (c *logCall) addRecords(member *logMember) {
@@ -149,18 +155,25 @@ func (t *logTransport) sendQueued(node *logNode) {
 			t.finishCall(call, rpc.ErrNotSent)
 			continue
 		}
+		var transfer *flowcontrol.Transfer
+		if call.dataBytes <= maxDirectCallBytes {
+			transfer = t.credits.TryAcquire(address, call.getChargedBytes())
+		}
+		if transfer != nil {
+			t.startCall(address, call, transfer)
+			continue
+		}
 		router.StartBackground(func() {
-			t.finishCall(call, t.sendRecords(address, call))
+			t.startCallAfterCredit(address, call)
 			t.sendQueued(node)
 		})
 	}
 }
 
-// sendRecords makes call once its node has granted a credit for it.
-func (t *logTransport) sendRecords(address string, call *logCall) error {
-	router := t.client.router
-	transfer, err := t.credits.Acquire(router.Lifetime, flowcontrol.Request{
-		Address: address, Class: rpc.ClassRecord, ByteCount: call.dataBytes + len(call.data)*wire.LogRecordOverheadBytes, MaxProgressInterval: stalledNodeTimeout / 2,
+// startCallAfterCredit waits until the node of call has granted a credit for it.
+func (t *logTransport) startCallAfterCredit(address string, call *logCall) {
+	transfer, err := t.credits.Acquire(t.client.router.Lifetime, flowcontrol.Request{
+		Address: address, Class: rpc.ClassRecord, ByteCount: call.getChargedBytes(), MaxProgressInterval: stalledNodeTimeout / 2,
 		OnProgress: func() {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
@@ -168,8 +181,14 @@ func (t *logTransport) sendRecords(address string, call *logCall) error {
 		},
 	})
 	if err != nil {
-		return err
+		t.finishCall(call, err)
+		return
 	}
+	t.startCall(address, call, transfer)
+}
+
+// startCall lets the reader of the connection finish call, so that only the reply that completes a quorum wakes a goroutine.
+func (t *logTransport) startCall(address string, call *logCall, transfer *flowcontrol.Transfer) {
 	attachment := buffer.Allocate(call.dataBytes)
 	defer attachment.Release()
 	content := attachment.Bytes()[:0]
@@ -177,12 +196,20 @@ func (t *logTransport) sendRecords(address string, call *logCall) error {
 		content = append(content, data...)
 	}
 	call.request.Claim = transfer.Claim
-	if _, err := router.RPC.Call(router.Lifetime, address, MethodAppendLogs, &call.request, &call.response, attachment); err != nil {
-		transfer.Finish(nil)
-		return err
+	finishTransfer := func(err error) {
+		if err == nil {
+			transfer.Finish(call.response.Receipt)
+		} else {
+			transfer.Finish(nil)
+		}
+		t.finishCall(call, err)
 	}
-	transfer.Finish(call.response.Receipt)
-	return nil
+	if err := t.client.router.RPC.StartCall(address, MethodAppendLogs, &call.request, &call.response, attachment, func(err error) {
+		finishTransfer(err)
+		t.sendQueued(call.node)
+	}); err != nil {
+		finishTransfer(err)
+	}
 }
 
 func (t *logTransport) finishCall(call *logCall, err error) {

@@ -88,14 +88,14 @@ func (c *Client) NewWriter(log *wire.LogDescriptor) *Writer {
 	return w
 }
 
-// Append starts to send record, which has the next sequence and must never be modified. It does not wait for the network.
+// Append queues record, which has the next sequence and must not be modified. Wait sends it, so the caller may hold a mutex.
 func (w *Writer) Append(record *wire.LogRecord) {
 	header := &wire.LogRecord{
 		Sequence: record.Sequence, Timestamp: record.Timestamp, Offset: record.Offset,
 		MapLength: record.MapLength, CoveredBytes: record.CoveredBytes, Checksum: record.Checksum,
 	}
-	t := w.transport
-	t.mutex.Lock()
+	w.transport.mutex.Lock()
+	defer w.transport.mutex.Unlock()
 	if record.Sequence != w.lastSequence+1 {
 		w.failLocked(fmt.Errorf("%w: record %d follows record %d", ErrLogUnavailable, record.Sequence, w.lastSequence))
 	}
@@ -106,8 +106,6 @@ func (w *Writer) Append(record *wire.LogRecord) {
 			member.enqueueLocked()
 		}
 	}
-	t.mutex.Unlock()
-	w.sendQueued()
 }
 
 func (w *Writer) sendQueued() {
@@ -116,9 +114,10 @@ func (w *Writer) sendQueued() {
 	}
 }
 
-// Wait returns nil once a quorum has synced the records up to sequence. It
+// Wait sends the queued records, and returns nil once a quorum has synced those up to sequence. It
 // fails with ErrLogFenced, ErrLogUnavailable or the error of ctx.
 func (w *Writer) Wait(ctx context.Context, sequence uint64) error {
+	w.sendQueued()
 	var timer *time.Timer
 	var endQueueWait func()
 	for stallDuration := time.Duration(0); ; {

@@ -98,19 +98,27 @@ func (c *Client) Call(ctx context.Context, address string, method Method, reques
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	header := frameHeader{kind: kindRequest, methodID: method.ID, callID: c.lastCallID.Add(1)}
-	frame, err := encodeFrame(header, request, attachment)
-	if err != nil {
-		return nil, wrapCallError(address, method, ErrNotSent, err)
-	}
-	exchange := c.exchangeFrames
-	if c.faultInjector != nil {
-		exchange = c.exchangeFramesWithFault
-	}
-	body, err := exchange(ctx, address, method, frame)
+	frame, err := c.encodeRequest(address, method, request, attachment)
 	if err != nil {
 		return nil, err
 	}
+	body, err := c.exchangeFramesWithFault(ctx, address, method, frame, c.drawFault(address, method))
+	if err != nil {
+		return nil, err
+	}
+	return decodeResponse(address, method, body, response)
+}
+
+func (c *Client) encodeRequest(address string, method Method, request Message, attachment *buffer.Buffer) (outgoingFrame, error) {
+	frame, err := encodeFrame(frameHeader{kind: kindRequest, methodID: method.ID, callID: c.lastCallID.Add(1)}, request, attachment)
+	if err != nil {
+		return outgoingFrame{}, wrapCallError(address, method, ErrNotSent, err)
+	}
+	return frame, nil
+}
+
+// decodeResponse takes the ownership of body, and returns its attachment.
+func decodeResponse(address string, method Method, body frameBody, response Message) (*buffer.Buffer, error) {
 	defer body.message.Release()
 	if response != nil {
 		if err := response.UnmarshalVT(body.message.Bytes()); err != nil {
@@ -123,18 +131,11 @@ func (c *Client) Call(ctx context.Context, address string, method Method, reques
 
 // exchangeFrames takes the ownership of request, and returns the body of its response.
 func (c *Client) exchangeFrames(ctx context.Context, address string, method Method, request outgoingFrame) (frameBody, error) {
-	peer, err := c.lockPeer(address, func(p *peer) bool { return p.failure == nil })
-	if err != nil {
-		request.release()
-		return frameBody{}, wrapCallError(address, method, ErrNotSent, err)
-	}
 	results := make(chan callResult, 1)
-	connection := peer.useSlotLocked(peer.selectSlotLocked(method, request.attachment != nil))
-	connection.calls[request.callID] = outstandingCall{ctx: ctx, results: results, isLongPoll: method.IsLongPoll, isTransfer: method.IsTransfer, progress: findProgress(ctx, method)}
-	connection.writer.enqueue(request)
-	peer.mutex.Unlock()
-	connection.writer.flush()
-
+	connection, err := c.sendRequest(address, method, request, outstandingCall{ctx: ctx, results: results})
+	if err != nil {
+		return frameBody{}, err
+	}
 	var result callResult
 	select {
 	case result = <-results:
@@ -144,15 +145,23 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 		}
 		result = <-results
 	}
-	switch {
-	case result.outcome != nil:
-		return frameBody{}, wrapCallError(address, method, result.outcome, result.cause)
-	case result.isRemoteError:
-		defer result.body.release()
-		return frameBody{}, &RemoteError{Address: address, Method: method, Text: string(result.body.message.Bytes())}
-	default:
-		return result.body, nil
+	return result.getBody(address, method)
+}
+
+// sendRequest takes the ownership of request. Unless it fails, the returned connection delivers one result to call.
+func (c *Client) sendRequest(address string, method Method, request outgoingFrame, call outstandingCall) (*clientConnection, error) {
+	peer, err := c.lockPeer(address, func(p *peer) bool { return p.failure == nil })
+	if err != nil {
+		request.release()
+		return nil, wrapCallError(address, method, ErrNotSent, err)
 	}
+	call.isLongPoll, call.isTransfer, call.progress = method.IsLongPoll, method.IsTransfer, findProgress(call.ctx, method)
+	connection := peer.useSlotLocked(peer.selectSlotLocked(method, request.attachment != nil))
+	connection.calls[request.callID] = call
+	connection.writer.enqueue(request)
+	peer.mutex.Unlock()
+	connection.writer.flush()
+	return connection, nil
 }
 
 // Send queues message for the one-way handler of method at address, and never

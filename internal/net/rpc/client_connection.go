@@ -21,12 +21,26 @@ type callResult struct {
 	outcome, cause error
 }
 
+// getBody takes the ownership of the result of a call of method at address.
+func (r callResult) getBody(address string, method Method) (frameBody, error) {
+	switch {
+	case r.outcome != nil:
+		return frameBody{}, wrapCallError(address, method, r.outcome, r.cause)
+	case r.isRemoteError:
+		defer r.body.release()
+		return frameBody{}, &RemoteError{Address: address, Method: method, Text: string(r.body.message.Bytes())}
+	default:
+		return r.body, nil
+	}
+}
+
 // outstandingCall is a call that waits for its result.
 type outstandingCall struct {
 	// ctx is that of the caller.
 	ctx context.Context
-	// results has a capacity of one.
+	// Either results, which has a capacity of one, or onResult receives the result.
 	results                chan<- callResult
+	onResult               func(callResult)
 	isLongPoll, isTransfer bool
 	// progress may be nil.
 	progress *Progress
@@ -173,14 +187,26 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 
 func (c *clientConnection) completeCall(callID uint64, result callResult) {
 	c.peer.mutex.Lock()
-	results := c.calls[callID].results
+	call, isOutstanding := c.calls[callID]
 	delete(c.calls, callID)
 	c.peer.mutex.Unlock()
-	if results == nil {
+	switch {
+	case !isOutstanding:
 		result.body.release()
-		return
+	case call.onResult != nil:
+		call.onResult(result)
+	default:
+		call.results <- result
 	}
-	results <- result
+}
+
+// failCallLocked runs onResult on another goroutine, because onResult may need peer.mutex.
+func (c *clientConnection) failCallLocked(call outstandingCall, outcome, cause error) {
+	if result := (callResult{outcome: outcome, cause: cause}); call.onResult != nil {
+		c.peer.client.goroutines.Go(func() { call.onResult(result) })
+	} else {
+		call.results <- result
+	}
 }
 
 // cancelCall returns false if the call already has a result.
@@ -226,13 +252,13 @@ func (c *clientConnection) closeLocked(cause error) {
 	c.cancel()
 	for _, callID := range c.writer.stop() {
 		// A faulty server can answer a request that is still in the queue.
-		if results := c.calls[callID].results; results != nil {
-			results <- callResult{outcome: ErrNotSent, cause: cause}
+		if call, isOutstanding := c.calls[callID]; isOutstanding {
+			c.failCallLocked(call, ErrNotSent, cause)
 			delete(c.calls, callID)
 		}
 	}
 	for _, call := range c.calls {
-		call.results <- callResult{outcome: ErrUnreachable, cause: cause}
+		c.failCallLocked(call, ErrUnreachable, cause)
 	}
 	clear(c.calls)
 }

@@ -39,8 +39,14 @@ func findFaultInjector(network Network) FaultInjector {
 	return injector
 }
 
-func (c *Client) exchangeFramesWithFault(ctx context.Context, address string, method Method, request outgoingFrame) (frameBody, error) {
-	fault := c.faultInjector.DrawFault(address, method)
+func (c *Client) drawFault(address string, method Method) Fault {
+	if c.faultInjector == nil {
+		return Fault{}
+	}
+	return c.faultInjector.DrawFault(address, method)
+}
+
+func (c *Client) exchangeFramesWithFault(ctx context.Context, address string, method Method, request outgoingFrame, fault Fault) (frameBody, error) {
 	if fault.DuplicateDelay > 0 {
 		c.transmitLater(fault.DuplicateDelay, c.duplicateFrame(request), func(duplicate outgoingFrame) {
 			body, _ := c.exchangeFrames(c.ctx, address, method, duplicate)

@@ -59,7 +59,7 @@ func (c *clientConnection) failRedirectableCallsLocked(cause error) {
 		if wasSent := c.removeCallLocked(callID); wasSent {
 			outcome = ErrUnreachable
 		}
-		call.results <- callResult{outcome: outcome, cause: cause}
+		c.failCallLocked(call, outcome, cause)
 	}
 	c.writer.flushInBackground()
 }
