@@ -141,7 +141,7 @@ linters:
             - { pkg: github.com/cockroachdb/pebble, desc: use internal/storage/engine or internal/storage/vfs }
         # The order within each group.
         net-level-1:
-          files: ["**/internal/net/wire/**", "**/internal/net/credit/**", "**/internal/net/certificate/**", "**/internal/net/detector/**", "**/internal/net/tlsrecord/**", "!$test"]
+          files: ["**/internal/net/wire/**", "**/internal/net/credit/**", "**/internal/net/certificate/**", "**/internal/net/detector/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/net/rpc, desc: it is at a higher level }
         net-level-2:

@@ -77,7 +77,7 @@
 //
 //	Client.mutex (a leaf)
 //	peer.mutex -> frameWriter.mutex
-//	Server.mutex, serverConnection.mutex, quotaTable.mutex, anonymousSet.mutex (leaves)
+//	Server.mutex, serverConnection.mutex, quotaTable.mutex, anonymousSet.mutex, socket.outputMutex (leaves)
 //
 // No goroutine waits for the network while it holds one of them.
 package rpc

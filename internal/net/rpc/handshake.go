@@ -9,7 +9,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/net/tlsrecord"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -68,6 +67,13 @@ func encodeRefusal(cause error) []byte {
 	return append(binary.LittleEndian.AppendUint16([]byte(magic), uint16(len(text))), text...)
 }
 
+// prepareTLSConfig returns a copy of config that uses full-size records from the first byte.
+func prepareTLSConfig(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
+
 // performHandshake returns the plaintext stream and the measured round-trip time.
 //
 // It waits for the server's preface before any request is written. In TLS 1.3 a
@@ -76,9 +82,11 @@ func encodeRefusal(cause error) []byte {
 func (c *Client) performHandshake(socket *socket) (stream io.ReadWriter, roundTripTime time.Duration, err error) {
 	stream = socket
 	if c.tlsConfig != nil {
-		if stream, err = tlsrecord.PerformClientHandshake(socket, c.tlsConfig); err != nil {
+		secure := tls.Client(socket, prepareTLSConfig(c.tlsConfig))
+		if err := secure.Handshake(); err != nil {
 			return nil, 0, classifyHandshakeError(err)
 		}
+		stream = secure
 	}
 	preface := encodePreface(wireVersion)
 	err = c.greet(func(greeting *wire.Greeting) (*wire.Greeting, error) {
@@ -120,11 +128,11 @@ func (c *serverConnection) performHandshake() (io.ReadWriter, error) {
 	var stream io.ReadWriter = &c.socket
 	var refusal error
 	if c.server.tlsConfig != nil {
-		secure, state, err := tlsrecord.PerformServerHandshake(&c.socket, c.server.tlsConfig)
-		if err != nil {
+		secure := tls.Server(&c.socket, prepareTLSConfig(c.server.tlsConfig))
+		if err := secure.Handshake(); err != nil {
 			return nil, classifyHandshakeError(err)
 		}
-		stream, refusal = secure, c.admitClient(state)
+		stream, refusal = secure, c.admitClient(secure.ConnectionState())
 	}
 	var greeting *wire.Greeting
 	err := readPreface(stream)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -16,8 +17,6 @@ const (
 	socketBufferBytes = 256 << 10
 	// initialOutputBytes holds most batches. Buffers of this size come from their pool without a lock.
 	initialOutputBytes = 32 << 10
-	// minResidentInputBytes holds most frames without an attachment.
-	minResidentInputBytes = 2 << 10
 	// readAheadThresholdBytes is the body length from which read-ahead saves system calls.
 	readAheadThresholdBytes = 64 << 10
 )
@@ -25,8 +24,9 @@ const (
 // errTransport distinguishes a failure of the network from a rejection by TLS.
 var errTransport = errors.New("connection lost")
 
-// socket lies between TLS and the network, and implements tlsrecord.Transport. One system call
-// transfers many records. It takes its large buffers from the pool only during a transfer.
+// socket lies between TLS and the network. crypto/tls makes one system call for
+// each 16 KiB record; socket joins them. It takes its buffers from the pool only
+// during a transfer, so an idle connection has none.
 type socket struct {
 	net.Conn
 
@@ -36,52 +36,40 @@ type socket struct {
 	peerGreeting atomic.Pointer[wire.Greeting]
 
 	// These fields belong to the reading goroutine.
-	onReceive  func() // optional; runs after each system call that received bytes
-	readsAhead bool
-	// input holds the unread bytes. It is a part of readAheadBuffer, or of residentBuffer if that is nil.
-	input           []byte
-	readAheadBuffer *buffer.Buffer
-	residentBuffer  []byte
+	onReceive   func() // optional; runs after each system call that received bytes
+	readsAhead  bool
+	input       *buffer.Buffer
+	inputOffset int
 
-	// buffersWrites is set after the handshake. From then on the output waits for takeOutput, and no write blocks.
+	// buffersWrites is set after the handshake. From then on Write never blocks,
+	// so no goroutine waits for the network while it holds a mutex of tls.Conn.
 	buffersWrites bool
-	output        *buffer.Buffer
+	// outputMutex is needed because the reading goroutine writes TLS alerts.
+	outputMutex sync.Mutex
+	output      *buffer.Buffer
 }
 
-// Read replaces PeekInput on a connection without TLS.
-func (s *socket) Read(destination []byte) (int, error) { return s.receive(destination) }
-
-func (s *socket) PeekInput(minLength int) ([]byte, error) {
-	if len(s.input) < minLength {
-		s.moveInput(minLength)
-	}
-	for len(s.input) < minLength {
-		receivedBytes, err := s.receive(s.input[len(s.input):cap(s.input)])
+func (s *socket) Read(destination []byte) (int, error) {
+	if s.input == nil {
+		if !s.readsAhead || len(destination) >= readAheadThresholdBytes {
+			return s.receive(destination)
+		}
+		input := buffer.AllocateOnHeap(socketBufferBytes)
+		receivedBytes, err := s.receive(input.Bytes())
 		if err != nil {
-			return nil, err
+			input.Release()
+			return 0, err
 		}
-		s.input = s.input[:len(s.input)+receivedBytes]
+		input.Resize(receivedBytes)
+		s.input, s.inputOffset = input, 0
 	}
-	return s.input, nil
-}
-
-func (s *socket) DiscardInput(length int) { s.input = s.input[length:] }
-
-// moveInput moves the unread bytes to the start of a buffer of at least minCapacity bytes.
-func (s *socket) moveInput(minCapacity int) {
-	if s.readsAhead {
-		if s.readAheadBuffer == nil {
-			s.readAheadBuffer = buffer.AllocateOnHeap(socketBufferBytes)
-		}
-		s.input = append(s.readAheadBuffer.Bytes()[:0], s.input...)
-		return
+	copiedBytes := copy(destination, s.input.Bytes()[s.inputOffset:])
+	s.inputOffset += copiedBytes
+	if s.inputOffset == len(s.input.Bytes()) {
+		s.input.Release()
+		s.input = nil
 	}
-	if len(s.residentBuffer) < minCapacity {
-		s.residentBuffer = make([]byte, max(2*minCapacity, minResidentInputBytes))
-	}
-	s.input = append(s.residentBuffer[:0], s.input...)
-	s.readAheadBuffer.Release()
-	s.readAheadBuffer = nil
+	return copiedBytes, nil
 }
 
 func (s *socket) receive(destination []byte) (int, error) {
@@ -100,39 +88,29 @@ func (s *socket) Write(data []byte) (int, error) {
 	if !s.buffersWrites {
 		return len(data), s.send(data)
 	}
-	output, err := s.ExtendOutput(len(data))
-	return copy(output, data), err
-}
-
-func (s *socket) ExtendOutput(length int) ([]byte, error) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
 	if s.output == nil {
 		s.output = buffer.AllocateOnHeap(initialOutputBytes)
 		s.output.Resize(0)
 	}
 	offset := len(s.output.Bytes())
-	if offset+length > socketBufferBytes {
-		return nil, io.ErrShortBuffer
+	if offset+len(data) > socketBufferBytes {
+		return 0, io.ErrShortBuffer
 	}
-	if initial := s.output; offset+length > cap(initial.Bytes()) {
+	if initial := s.output; offset+len(data) > cap(initial.Bytes()) {
 		s.output = buffer.AllocateOnHeap(socketBufferBytes)
 		copy(s.output.Bytes(), initial.Bytes())
 		initial.Release()
 	}
-	s.output.Resize(offset + length)
-	return s.output.Bytes()[offset:], nil
-}
-
-func (s *socket) CommitOutput() error {
-	if s.buffersWrites {
-		return nil
-	}
-	output := s.takeOutput()
-	defer output.Release()
-	return s.send(output.Bytes())
+	s.output.Resize(offset + len(data))
+	return copy(s.output.Bytes()[offset:], data), nil
 }
 
 // takeOutput returns what Write has buffered, or nil. The caller sends and releases it.
 func (s *socket) takeOutput() *buffer.Buffer {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
 	output := s.output
 	s.output = nil
 	return output

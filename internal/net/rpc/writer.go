@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/net/tlsrecord"
 )
 
 const (
@@ -15,10 +14,11 @@ const (
 	// Above it a client drops one-way messages, and a server stops reading.
 	maxQueueBytes = 64 << 20
 
-	recordBytes         = tlsrecord.MaxDataLength
-	recordOverheadBytes = tlsrecord.Overhead
-	// maxBatchBytes leaves room in the socket's buffer for one more record.
-	maxBatchBytes = socketBufferBytes - recordBytes - recordOverheadBytes
+	recordBytes = 16 << 10
+	// recordOverheadBytes is at least what TLS adds to one record.
+	recordOverheadBytes = 32
+	// maxBatchBytes leaves room in the socket's buffer for one more record and for TLS alerts.
+	maxBatchBytes = socketBufferBytes - recordBytes - 1024
 )
 
 // frameWriter serializes the frames of one connection.

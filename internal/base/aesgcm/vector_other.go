@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package aesgcm
-
-import "crypto/cipher"
-
-func newVectorCipher([]byte) cipher.AEAD { return nil }
