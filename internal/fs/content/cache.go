@@ -123,9 +123,24 @@ func (c *cache) completeEntry(entry *cacheEntry, data *buffer.Buffer) {
 	close(entry.completed)
 }
 
+// hasPiece reports whether all bytes of piece are cached or being fetched.
+func (c *cache) hasPiece(inode uint64, piece *wire.Extent) bool {
+	key := makeCacheKey(inode, piece)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for sourceOffset := piece.SourceOffset; sourceOffset < piece.GetSourceEndOffset(); {
+		entry := c.findEntry(key, sourceOffset)
+		if entry == nil {
+			return false
+		}
+		sourceOffset = entry.extent.GetSourceEndOffset()
+	}
+	return true
+}
+
 // copyPrefix copies the cached prefix of piece to destination, and returns its
 // length. It waits for the entries that are being fetched.
-func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent, destination []byte) int64 {
+func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent, destination []byte, copies *buffer.DeferredCopies) int64 {
 	key := makeCacheKey(inode, piece)
 	var copiedLength int64
 	for copiedLength < piece.Length {
@@ -140,7 +155,7 @@ func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent
 		if data == nil {
 			break
 		}
-		copiedLength += int64(copy(destination[copiedLength:], data.Bytes()[sourceOffset-entry.extent.SourceOffset:]))
+		copiedLength += int64(copies.Copy(destination[copiedLength:], data, int(sourceOffset-entry.extent.SourceOffset)))
 		data.Release()
 	}
 	return copiedLength

@@ -32,12 +32,12 @@ func TestCacheEvictsOnlyConsumedOrAbandonedEntries(t *testing.T) {
 		destination := make([]byte, PieceSize)
 		require.True(t, fillEntry(c, makePiece(0, PieceSize), 0))
 		require.True(t, fillEntry(c, makePiece(PieceSize, PieceSize), 0))
-		require.EqualValues(t, 10, c.copyPrefix(t.Context(), 1, makePiece(0, 10), destination[:10]))
+		require.EqualValues(t, 10, c.copyPrefix(t.Context(), 1, makePiece(0, 10), destination[:10], nil))
 		require.False(t, fillEntry(c, makePiece(2*PieceSize, PieceSize), 0))
 
-		require.EqualValues(t, PieceSize, c.copyPrefix(t.Context(), 1, makePiece(0, PieceSize), destination))
+		require.EqualValues(t, PieceSize, c.copyPrefix(t.Context(), 1, makePiece(0, PieceSize), destination, nil))
 		require.True(t, fillEntry(c, makePiece(2*PieceSize, PieceSize), 0))
-		require.Zero(t, c.copyPrefix(t.Context(), 1, makePiece(0, PieceSize), destination))
+		require.Zero(t, c.copyPrefix(t.Context(), 1, makePiece(0, PieceSize), destination, nil))
 
 		require.False(t, fillEntry(c, makePiece(3*PieceSize, PieceSize), 0))
 		time.Sleep(abandonedEntryAge)
@@ -54,9 +54,9 @@ func TestCacheCopiesAcrossEntriesUpToFailedFetch(t *testing.T) {
 		failing, _ := c.reserveEntry(1, makePiece(0, 8))
 		time.AfterFunc(time.Second, func() { c.completeEntry(failing, nil) })
 		destination := make([]byte, 7)
-		count := c.copyPrefix(t.Context(), 1, makePiece(1, 7), destination)
+		count := c.copyPrefix(t.Context(), 1, makePiece(1, 7), destination, nil)
 		require.Equal(t, "aabb", string(destination[:count]))
-		require.Zero(t, c.copyPrefix(t.Context(), 2, makePiece(1, 7), destination))
+		require.Zero(t, c.copyPrefix(t.Context(), 2, makePiece(1, 7), destination, nil))
 	})
 }
 
@@ -66,7 +66,7 @@ func TestCacheKeepsTheMostRecentlyReadSmallEntries(t *testing.T) {
 	data := buffer.Allocate(length)
 	defer data.Release()
 	isCached := func(index int64) bool {
-		return c.copyPrefix(t.Context(), 1, makePiece(index*length, length), make([]byte, length)) == length
+		return c.copyPrefix(t.Context(), 1, makePiece(index*length, length), make([]byte, length), nil) == length
 	}
 	c.addConsumedEntry(1, makePiece(0, length), data)
 	c.addConsumedEntry(1, makePiece(length, length), data)

@@ -3,6 +3,7 @@ package content
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,10 @@ const (
 // sorted extents of inode. Bytes outside every extent are zeros. It returns
 // kv.ErrBytesMissing if no replica has some source bytes.
 func (s *Store) ReadExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64) error {
+	return s.readExtents(ctx, inode, extents, destination, offset, nil)
+}
+
+func (s *Store) readExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64, copies *buffer.DeferredCopies) error {
 	var pieces []*wire.Extent
 	endOffset, filledOffset := offset+int64(len(destination)), offset
 	for _, extent := range FindOverlapping(extents, offset, endOffset) {
@@ -38,20 +43,27 @@ func (s *Store) ReadExtents(ctx context.Context, inode uint64, extents []*wire.E
 	}
 	clear(destination[filledOffset-offset:])
 
-	if len(pieces) == 1 {
-		return s.readPiece(ctx, inode, pieces[0], destination[pieces[0].Offset-offset:])
+	// Only several fetches are worth the handovers to other goroutines.
+	needsFetch := func(piece *wire.Extent) bool { return !s.cache.hasPiece(inode, piece) }
+	if len(pieces) == 1 || !slices.ContainsFunc(pieces, needsFetch) {
+		for _, piece := range pieces {
+			if err := s.readPiece(ctx, inode, piece, destination[piece.Offset-offset:], copies); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxFetchesInFlight)
 	for _, piece := range pieces {
-		fetches.Go(func() error { return s.readPiece(ctx, inode, piece, destination[piece.Offset-offset:]) })
+		fetches.Go(func() error { return s.readPiece(ctx, inode, piece, destination[piece.Offset-offset:], copies) })
 	}
 	return fetches.Wait()
 }
 
 // readPiece copies a source extent that crosses no piece boundary to the start of destination.
-func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent, destination []byte) error {
-	cachedLength := s.cache.copyPrefix(ctx, inode, piece, destination[:piece.Length])
+func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent, destination []byte, copies *buffer.DeferredCopies) error {
+	cachedLength := s.cache.copyPrefix(ctx, inode, piece, destination[:piece.Length], copies)
 	if cachedLength == piece.Length {
 		return nil
 	}
@@ -65,7 +77,7 @@ func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent,
 	if err != nil {
 		return err
 	}
-	copy(destination[cachedLength:], data.Bytes())
+	copies.Copy(destination[cachedLength:], data, 0)
 	if missing.Length <= maxCachedReadLength {
 		s.cache.addConsumedEntry(inode, missing, data)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -118,10 +119,15 @@ func (v *View) BuildUnchangedCondition() *wire.Condition {
 // ReadAt reads at a file offset within the span. The count is below
 // len(destination) only at the end of the file or of the span, which is no error.
 func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
+	return v.ReadDeferred(ctx, destination, offset, nil)
+}
+
+// ReadDeferred is ReadAt that leaves parts of destination to copies, which must be empty.
+func (v *View) ReadDeferred(ctx context.Context, destination []byte, offset int64, copies *buffer.DeferredCopies) (int, error) {
 	if offset < v.offset {
 		return 0, fmt.Errorf("offset %d precedes the view at %d: %w", offset, v.offset, ErrInvalidOffset)
 	}
-	for {
+	for ; ; copies.Discard() {
 		v.mutex.Lock()
 		state := v.snapshot
 		v.mutex.Unlock()
@@ -130,7 +136,7 @@ func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (in
 		if offset+length < endOffset {
 			v.prefetchSpan(state, offset+length)
 		}
-		err := v.store.ReadExtents(ctx, v.inode, state.extents, destination[:length], offset)
+		err := v.store.readExtents(ctx, v.inode, state.extents, destination[:length], offset, copies)
 		switch {
 		case errors.Is(err, kvclient.ErrBytesMissing):
 			if err := v.replaceSnapshot(ctx, state, err); err != nil {

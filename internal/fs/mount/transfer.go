@@ -5,6 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
@@ -46,17 +47,18 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 		}
 		defer release()
 	}
+	copies := s.connection.DeferReplyCopies(&input.InHeader)
 	if err := s.runCall(&input.InHeader, read.GetLength(), func(ctx context.Context) (err error) {
-		length, err = read.Serve(ctx, destination)
+		length, err = read.Serve(ctx, destination, copies)
 		return err
 	}); err != nil {
 		return 0, err
 	}
-	return length, s.deliverRead(ctx, handle, request, destination[:length])
+	return length, s.deliverRead(ctx, handle, request, destination[:length], copies)
 }
 
 // deliverRead precedes the reply data to the direct read request. A program may use those bytes through a mapping or a splice next.
-func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request caller.Request, data []byte) error {
+func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request caller.Request, data []byte, copies *buffer.DeferredCopies) error {
 	if len(data) == 0 {
 		return nil
 	}
@@ -70,6 +72,7 @@ func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request ca
 	if !mayFillMapping {
 		return nil
 	}
+	copies.Apply()
 	return s.inspector.DeliverRead(request, data)
 }
 

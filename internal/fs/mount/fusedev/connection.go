@@ -56,10 +56,11 @@ type Connection struct {
 	// detachedRoot is an O_PATH descriptor of a detached mount, and otherwise -1, because it would prevent the unmount.
 	detachedRoot int
 	// abortFile is opened at once, because the kernel gives the device number of an ended connection to the next one.
-	abortFile  *os.File
-	buffers    *requestBuffers
-	metrics    requestMetrics
-	retrievals retrievalTable
+	abortFile      *os.File
+	buffers        *requestBuffers
+	metrics        requestMetrics
+	retrievals     retrievalTable
+	deferredCopies deferredCopyTable
 	// ended is closed when Serve finds that the kernel has ended the connection.
 	ended chan struct{}
 

@@ -231,10 +231,7 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 	if (header.Opcode == opcodeRead || header.Opcode == opcodeWrite) && (isOverlapped || t.hasSoleCaller() && t.hasQueuedRequest()) {
 		t.runLength.Store(0)
 	}
-	if length > 0 {
-		// A write fails only if the request or the connection no longer exists.
-		_, _ = unix.Write(t.descriptor, reply[:length])
-	}
+	t.connection.writeReply(&header, reply[:length])
 	buffer.release(requestLength + length)
 	t.readBudget.releaseBytes(admittedBytes)
 	if readerCount := t.readerCount.Load(); readerCount >= maxReaderCount || readerCount > 0 && t.hasSoleCaller() {

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
@@ -41,9 +42,10 @@ func (r *Read) IsContinuation() bool { return r.split != nil }
 func (r *Read) GetLength() int64 { return r.call.Length }
 
 // Serve fills destination, which has the length of the request, from the one snapshot of its call.
-func (r *Read) Serve(ctx context.Context, destination []byte) (length int, err error) {
+// It may leave parts of that to copies.
+func (r *Read) Serve(ctx context.Context, destination []byte, copies *buffer.DeferredCopies) (length int, err error) {
 	if r.split == nil && r.call.Length == int64(r.request.Length) {
-		return r.serveAlone(ctx, destination)
+		return r.serveAlone(ctx, destination, copies)
 	}
 	if r.split == nil {
 		length, err = r.beginSplitCall(ctx, destination)
@@ -57,8 +59,8 @@ func (r *Read) Serve(ctx context.Context, destination []byte) (length int, err e
 	return length, nil
 }
 
-func (r *Read) serveAlone(ctx context.Context, destination []byte) (int, error) {
-	length, err := r.readAlone(ctx, destination)
+func (r *Read) serveAlone(ctx context.Context, destination []byte, copies *buffer.DeferredCopies) (int, error) {
+	length, err := r.readAlone(ctx, destination, copies)
 	if err == nil {
 		err = r.service.admitLoneRequest(r.request, r.call.Source, length)
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
@@ -53,9 +54,14 @@ func (l *shortReadList) takeResumed(request caller.Request) (reads []shortRead) 
 }
 
 // readAlone serves a request that is no part of a known longer call.
-func (r *Read) readAlone(ctx context.Context, destination []byte) (int, error) {
+func (r *Read) readAlone(ctx context.Context, destination []byte, copies *buffer.DeferredCopies) (int, error) {
 	offset, resumed := r.request.Offset, r.file.shortReads.takeResumed(r.request)
-	length, err := r.file.file.ReadAt(ctx, destination, offset)
+	view, err := r.file.file.OpenView(ctx, offset, int64(len(destination)))
+	if err != nil {
+		return 0, err
+	}
+	length, err := view.ReadDeferred(ctx, destination, offset, copies)
+	view.Close()
 	if err != nil || length == 0 {
 		return 0, err
 	}
@@ -63,10 +69,12 @@ func (r *Read) readAlone(ctx context.Context, destination []byte) (int, error) {
 		if call, err := r.service.inspector.FindCall(r.request); err != nil {
 			return 0, err
 		} else if call.Source == caller.SourceRing {
+			copies.Discard()
 			return r.resumeShortReads(ctx, destination, resumed)
 		}
 	}
 	if length < len(destination) {
+		copies.Apply()
 		r.file.shortReads.addRead(shortRead{offset, offset + int64(length), offset + int64(len(destination)), maphash.Bytes(hashSeed, destination[:length])})
 	}
 	return length, nil
