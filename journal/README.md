@@ -32,6 +32,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [entry-caches](design/entry-caches.md) | Four caches of directory entries, behind one lookup |  |
 | [erasure-coding](design/erasure-coding.md) | The speed of erasure-coded writes |  |
 | [exactly-once](design/exactly-once.md) | One outcome table serves retries, aborts and heartbeats |  |
+| [expiry-margin](design/expiry-margin.md) | Writers wait for the drop of many mapped pages (T138) |  |
 | [explicit-restores](design/explicit-restores.md) | Explicit restores |  |
 | [extent-map](design/extent-map.md) | An extent map with immutable sources |  |
 | [extent-tombstones](design/extent-tombstones.md) | Tombstones inside an extent |  |
@@ -96,14 +97,18 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [size-cache](design/size-cache.md) | The cached size without inflation |  |
 | [small-holes](design/small-holes.md) | A rewrite fills small holes |  |
 | [small-write-latency](design/small-write-latency.md) | The latency of one small write |  |
+| [snapshot-access](design/snapshot-access.md) | Access to snapshots |  |
 | [snapshots-and-truncation](design/snapshots-and-truncation.md) | Snapshots, truncation and replica removal |  |
 | [soak-link-faults](design/soak-link-faults.md) | Cutting single links in the soak |  |
 | [space-and-failure-domains](design/space-and-failure-domains.md) | Reported space and failure domains |  |
+| [spilled-page-copies](design/spilled-page-copies.md) | Page copies above the memory limit (N16) |  |
+| [splice-of-growing-file](design/splice-of-growing-file.md) | K14: a splice of a growing file can end in zeros |  |
 | [stale-followers](design/stale-followers.md) | Why the handoff was slow on a used cluster |  |
 | [stripe-relocation](design/stripe-relocation.md) | Stripe relocation |  |
 | [synchronous-requests](design/synchronous-requests.md) | Synchronous and large requests |  |
 | [test-changes](design/test-changes.md) | Tests that changed after they failed |  |
 | [transaction-overwrites](design/transaction-overwrites.md) | Overwrites use up a transaction's 16,384 intervals |  |
+| [tree-copy](design/tree-copy.md) | Copying and removing trees |  |
 | [unknown-content](design/unknown-content.md) | Commands of a later version |  |
 | [versions-on-demand](design/versions-on-demand.md) | Superseded versions are kept on demand |  |
 | [whole-call-atomicity](design/whole-call-atomicity.md) | Whole-call atomicity in the mount |  |
@@ -155,6 +160,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [k43-weakened-checks](bugs/k43-weakened-checks.md) | K43: weakened checks |  |
 | [k44-full-size-untested](bugs/k44-full-size-untested.md) | K44: the design's full size has never run |  |
 | [k46-intermittent-tests](bugs/k46-intermittent-tests.md) | K46: tests that failed now and then |  |
+| [lost-lock-of-shared-memory](bugs/lost-lock-of-shared-memory.md) | LMDB kept committing after its mount had lost its lock |  |
 | [n1-entries-exceed-log-record](bugs/n1-entries-exceed-log-record.md) | N1: committed entries that no replica can apply |  |
 | [n2-wrong-clock-stays](bugs/n2-wrong-clock-stays.md) | N2: a wrong wall clock stays in the cluster |  |
 | [n3-request-moves-clock](bugs/n3-request-moves-clock.md) | N3: one request disables the cluster |  |
@@ -341,5 +347,5 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t217-outage-expires-view-leases](bugs/t217-outage-expires-view-leases.md) | T217: an outage expires the view leases of live readers |  |
 | [t218-isolation-aborts-transactions](bugs/t218-isolation-aborts-transactions.md) | T218: an isolated client loses its transactions |  |
 | [t219-recoding-fails-stopped-reader](bugs/t219-recoding-fails-stopped-reader.md) | T219: a recoding fails a stopped reader |  |
-| [t221-cached-page-hides-mapping](bugs/t221-cached-page-hides-mapping.md) | T221: a cached page hides a writable mapping |  |
+| [t221-cached-page-hides-mapping](bugs/t221-cached-page-hides-mapping.md) | T221: a cached page hid a writable mapping |  |
 | [t222-stall-after-resets](bugs/t222-stall-after-resets.md) | T222: calls stall for 21 s after a burst of TCP resets |  |
