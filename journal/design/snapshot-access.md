@@ -29,3 +29,9 @@ rclone 1.60 exits with status 0 and skips each path of `--files-from-raw` that h
 A snapshot is one read of the whole modeled tree, within the interval of its command. Namespace calls in one tree share ranges, which pass timestamps on. A second workload therefore writes files in five directories from different mounts in turn, and the snapshot must hold a prefix of those writes.
 
 The nodes of a soak share one clock, and neither a time namespace nor `libfaketime` shifts the wall clock of a Go program. The hidden flag `--simulated-clock-skew` gives each node process a random offset instead.
+
+| Build | Snapshots checked | Result |
+|---|---|---|
+| Unchanged, seeds 1 and 3 | 47 and 136 | No violation |
+| A collector that ignores snapshots | 45 | 11 violations. A first run of 30 s had passed. The mount of the first read can answer the second from its caches, so that now uses another. |
+| Without the barrier's pause (7eba068), seeds 1 and 2 | 45 and 174 | **Not detected.** Six busy nodes probably pass the highest timestamp on between any two writes. Only disjoint replica sets test the pause. |

@@ -23,6 +23,8 @@ const (
 type sequenceRound struct {
 	roundSnapshot
 	writes []history.SequenceWrite
+	// cachingMount has read the snapshot, and its caches would hide a loss of the bytes.
+	cachingMount int
 }
 
 func getSequenceFileName(fileIndex int) string { return fmt.Sprint(fileIndex, "/file") }
@@ -38,7 +40,7 @@ func (s *sequenceRound) generateWrite(writeIndex int) []byte {
 }
 
 func executeSequenceSnapshot(r *round) outcome {
-	s := &sequenceRound{roundSnapshot: roundSnapshot{round: r}}
+	s := &sequenceRound{roundSnapshot: roundSnapshot{round: r}, cachingMount: noMount}
 	clients := r.newClients(sequenceFileCount)
 	var descriptors, sizes [sequenceFileCount]int
 	for index, c := range clients {
@@ -73,6 +75,9 @@ func executeSequenceSnapshot(r *round) outcome {
 }
 
 func (s *sequenceRound) verify(c *client) bool {
+	if c.mountIndex == s.cachingMount {
+		return false
+	}
 	var remainders [sequenceFileCount][]byte
 	var sizes [sequenceFileCount]int
 	for index := range remainders {
@@ -84,6 +89,7 @@ func (s *sequenceRound) verify(c *client) bool {
 		}
 		sizes[index] = len(remainders[index])
 	}
+	s.cachingMount = c.mountIndex
 	s.recordObservation(sizes)
 	for writeIndex := range s.writes {
 		index := writeIndex % sequenceFileCount
