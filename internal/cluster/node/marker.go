@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -54,7 +56,7 @@ func newMarker(config Config, directory string) *marker {
 }
 
 func (m *marker) getPath(name markerName) string {
-	return m.fileSystem.PathJoin(m.directory, fmt.Sprintf("%s%016x-%s", markerPrefix, uint64(name.position), name.fingerprint))
+	return m.directory + "/" + markerPrefix + hex.EncodeToString(binary.BigEndian.AppendUint64(nil, uint64(name.position))) + "-" + name.fingerprint
 }
 
 // listNames returns the markers in order of position. originals have the inode on which they were created.
@@ -71,7 +73,7 @@ func (m *marker) listNames() (originals, copies []markerName, err error) {
 		digits, fingerprint, _ := strings.Cut(strings.TrimPrefix(entry, markerPrefix), "-")
 		position, _ := strconv.ParseUint(digits, 16, 64) // The comparison below rejects any other name.
 		name := markerName{wal.Position(position), fingerprint}
-		if m.getPath(name) != m.fileSystem.PathJoin(m.directory, entry) {
+		if m.getPath(name) != m.directory+"/"+entry {
 			continue
 		}
 		if actual, err := readFingerprint(m.fileSystem, m.getPath(name)); err != nil {

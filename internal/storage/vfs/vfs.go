@@ -4,7 +4,12 @@
 // The interface is Pebble's. Packages outside storage use these aliases, and never import Pebble.
 package vfs
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
 
 type (
 	// FS is a filesystem.
@@ -31,7 +36,20 @@ const (
 )
 
 // Default is the filesystem of the operating system.
-var Default = vfs.Default
+var Default FS = systemFS{vfs.Default}
+
+type systemFS struct{ FS }
+
+// Rename omits the lstat of os.Rename, which takes as long as the rename. Each sync of the log renames two markers.
+func (systemFS) Rename(oldPath, newPath string) error {
+	if err := unix.Rename(oldPath, newPath); err != nil {
+		return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err}
+	}
+	return nil
+}
+
+// Unwrap lets Pebble recognize a real filesystem.
+func (f systemFS) Unwrap() FS { return f.FS }
 
 // NewMem returns an empty FS in memory.
 func NewMem() *MemFS { return vfs.NewMem() }
