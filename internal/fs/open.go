@@ -105,18 +105,20 @@ func checkOpen(credentials Credentials, access accessRecord, flags int) error {
 // Create creates a regular file and opens it. Without O_EXCL in flags, it opens
 // an existing regular file as OpenFile does; see also ErrLookupRequired.
 func (f *FileSystem) Create(ctx context.Context, credentials Credentials, parent uint64, name string, flags int, mode uint32) (*File, *Attributes, error) {
-	return f.CreateOrOpen(ctx, credentials, parent, name, flags, mode, func(inode uint64) (*File, *Attributes, error) {
+	return f.CreateOrOpen(ctx, credentials, parent, name, flags, mode, func(uint64) {}, func(inode uint64) (*File, *Attributes, error) {
 		return f.OpenFile(ctx, credentials, inode, flags)
 	})
 }
 
 // CreateOrOpen is Create that opens an existing regular file with openExisting.
+// beforeCommit receives each inode number that it tries to create.
 func (f *FileSystem) CreateOrOpen(ctx context.Context, credentials Credentials, parent uint64, name string, flags int, mode uint32,
-	openExisting func(inode uint64) (*File, *Attributes, error),
+	beforeCommit func(inode uint64), openExisting func(inode uint64) (*File, *Attributes, error),
 ) (*File, *Attributes, error) {
 	for restartCount := 0; ; restartCount++ {
 		var existing Entry
 		file, attributes, err := f.createFile(ctx, parent, flags, mode, func(template accessRecord) (attributes *Attributes, err error) {
+			beforeCommit(template.inode)
 			attributes, existing, err = f.createEntry(ctx, credentials, parent, name, template)
 			return attributes, err
 		})

@@ -9,3 +9,6 @@ func (m *Mount) SetSpillDirectory(path string) { m.server.mappings.SetSpillDirec
 func (m *Mount) GetExpiryMargin(inode uint64) time.Duration {
 	return m.server.mappings.GetExpiryMargin(inode)
 }
+
+// CountMappingInodes includes those of closed files.
+func (m *Mount) CountMappingInodes() int { return m.server.mappings.CountFiles() }

@@ -46,7 +46,9 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
 		credentials, endChange := beginEntryChange(&input.InHeader, nil, parent)
 		defer endChange()
-		file, attributes, err := s.fileSystem.CreateOrOpen(ctx, credentials, parent.Inode, name, int(input.Flags), input.Mode,
+		preparation := mapping.Preparation{Server: s.mappings, BaseName: name}
+		defer preparation.Close()
+		file, attributes, err := s.fileSystem.CreateOrOpen(ctx, credentials, parent.Inode, name, int(input.Flags), input.Mode, preparation.AddInode,
 			func(inode uint64) (*fs.File, *fs.Attributes, error) {
 				return s.openCreatedElsewhere(ctx, input, parent, inode)
 			})

@@ -11,11 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -395,4 +397,22 @@ func TestStoresToAnUnreturnedAppendSurviveATruncationInService(t *testing.T) {
 	released.signal()
 	file.calls.Wait()
 	requireContent(t, file.path, []byte("old\x00!!"))
+}
+
+// singleNameCreator gives each CREATE the same name, as if another mount had taken it since the kernel's lookup.
+type singleNameCreator struct{ fuse.RawFileSystem }
+
+func (c singleNameCreator) Create(cancel <-chan struct{}, input *fuse.CreateIn, _ string, out *fuse.CreateOut) fuse.Status {
+	return c.RawFileSystem.Create(cancel, input, "file", out)
+}
+
+func TestFailedCreateLeavesNoMappingInode(t *testing.T) {
+	start := mount.NewInterceptedStart(func(handler fuse.RawFileSystem) fuse.RawFileSystem { return singleNameCreator{handler} })
+	for _, started := range runOnMountsWith(t, start, func(mounts mountPair) {
+		writeFile(t, mounts[0]+"/file", nil)
+		_, err := unix.Open(mounts[0]+"/other", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o600)
+		require.ErrorIs(t, err, unix.EEXIST)
+	}) {
+		waitUntil(t, "no mapping inode remains", func() bool { return started.CountMappingInodes() == 0 })
+	}
 }

@@ -101,6 +101,16 @@ func (s *Server) findOrAddFile(inode uint64, baseName string, size int64) *mappe
 	return s.filesByInode[inode]
 }
 
+// CountFiles returns the number of mapping inodes.
+func (s *Server) CountFiles() int {
+	if s == nil {
+		return 0
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.filesByInode)
+}
+
 // retain adds a reference for a user of source, unless the file has been removed.
 func (f *mappedFile) retain(source *fs.File) (isRetained bool, err error) {
 	f.lifetimeMutex.Lock()
@@ -109,7 +119,7 @@ func (f *mappedFile) retain(source *fs.File) (isRetained bool, err error) {
 		return false, nil
 	}
 	if f.content == nil {
-		if f.backingID, err = f.server.config.MainConnection.RegisterBackingFile(f.server.connection, f.path); err != nil {
+		if err := f.registerBackingFile(); err != nil {
 			return false, describeKernelError("register the backing file", f.inode, err)
 		}
 		f.content = source.ReopenForPages()
@@ -161,13 +171,30 @@ func (f *mappedFile) removeReference() (content *fs.File) {
 	if !isLast {
 		return nil
 	}
-	_ = s.config.MainConnection.UnregisterBackingFile(f.backingID) // It fails only if that connection has ended.
 	content, f.content = f.content, nil
+	f.unregisterBackingFile()
+	return content
+}
+
+// registerBackingFile sets backingID if it is 0. It requires lifetimeMutex.
+func (f *mappedFile) registerBackingFile() (err error) {
+	if f.backingID == 0 {
+		f.backingID, err = f.server.config.MainConnection.RegisterBackingFile(f.server.connection, f.path)
+	}
+	return err
+}
+
+// unregisterBackingFile leaves a file without references to sweepClosedFiles. It requires lifetimeMutex.
+func (f *mappedFile) unregisterBackingFile() {
+	s := f.server
+	if f.backingID != 0 {
+		_ = s.config.MainConnection.UnregisterBackingFile(f.backingID) // It fails only if that connection has ended.
+		f.backingID = 0
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.watchedFiles, f)
 	s.closedFiles[f] = struct{}{}
-	return content
 }
 
 // removeIfClosed removes file from the tables, unless it is open or has a failure to report.
