@@ -26,7 +26,7 @@ const (
 	slotEndOffset    = 8
 	slotSaltOffset   = 16
 	slotHeaderBytes  = 20
-	// slotBytes bounds what a sync writes to the system disk. The copy of a larger frame takes longer than it saves.
+	// slotBytes bounds what a sync writes to the system disk. See journal/design/parallel-marker.md.
 	slotBytes = 32 << 10
 	slotCount = 2
 
