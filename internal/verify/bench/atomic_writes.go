@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// maximumKillDelay is about the longest commit under load, so that some kills come before it and some after.
+	// maximumKillDelay is about the longest commit without overload.
 	maximumKillDelay = 300 * time.Millisecond
 	sizePollInterval = 200 * time.Millisecond
+	// commitPollInterval is the period in which the file of a writer is examined that is killed after its commit point.
+	commitPollInterval = 2 * time.Millisecond
 )
 
 // CommandFactory returns a nereid command that is configured for the cluster under test and ends with ctx.
@@ -188,7 +190,7 @@ func (r *atomicRun) writeFiles(ctx context.Context) ([][]writeOutcome, error) {
 	outcomes := make([]writeOutcome, len(writers))
 	_, _ = runWorkers(ctx, len(writers), func(ctx context.Context, index int) error {
 		if writer := writers[index]; writer.command.ProcessState == nil && clock.Sleep(ctx, rand.N(r.CommitWindow+1)) {
-			r.commitWrite(writer, getFate(index) == killedWhileCommitting)
+			r.commitWrite(ctx, index, writer, getFate(index) == killedWhileCommitting)
 		}
 		outcomes[index] = writers[index].outcome
 		return nil
@@ -237,12 +239,18 @@ func (w *atomicWriter) wait() error {
 }
 
 // commitWrite ends the input of writer, which then commits.
-func (r *atomicRun) commitWrite(writer *atomicWriter, isKilled bool) {
+func (r *atomicRun) commitWrite(ctx context.Context, index int, writer *atomicWriter, isKilled bool) {
 	startTime := time.Now()
 	_ = writer.input.Close() // wait reports a failure of the writer
+	var killer sync.WaitGroup
+	defer killer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if isKilled {
-		time.Sleep(rand.N(maximumKillDelay >> rand.N(4)))
-		_ = writer.command.Process.Kill() // it may have exited
+		killer.Go(func() {
+			r.waitForKillTime(ctx, index)
+			_ = writer.command.Process.Kill() // it may have exited
+		})
 	}
 	err := writer.wait()
 	writer.outcome.MayBeWhole, writer.outcome.MayBeAbsent = true, err != nil
@@ -254,6 +262,21 @@ func (r *atomicRun) commitWrite(writer *atomicWriter, isKilled bool) {
 			result.AcknowledgedCount++
 		}
 	})
+}
+
+// waitForKillTime waits for a short random delay, or equally often until the file of writer index appears.
+// Some kills therefore follow the commit point, however long overload makes a commit.
+func (r *atomicRun) waitForKillTime(ctx context.Context, index int) {
+	if rand.N(2) == 0 {
+		clock.Sleep(ctx, rand.N(maximumKillDelay>>rand.N(4)))
+		return
+	}
+	name, _ := r.describeFile(r.participant.Index, index)
+	for clock.Sleep(ctx, commitPollInterval) {
+		if _, err := os.Stat(r.getPath(index, name)); err == nil {
+			return
+		}
+	}
 }
 
 // watchSizes checks, until ctx ends, that no file of the previous participant appears in part or disappears.
