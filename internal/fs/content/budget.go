@@ -38,7 +38,7 @@ func newBudget(client *kvclient.Client, byteCount int64) *budget {
 	return &budget{semaphore: semaphore.NewWeighted(byteCount), kv: client}
 }
 
-// reserve fails only if ctx ends. The caller must release the result.
+// reserve fails only if ctx ends. Each success of a holder restarts the timeouts of the waiting call. The caller must release the result.
 func (b *budget) reserve(ctx context.Context, byteCount int64) (reservation, error) {
 	isAcquired := b.semaphore.TryAcquire(byteCount)
 	b.mutex.Lock()
@@ -47,7 +47,9 @@ func (b *budget) reserve(ctx context.Context, byteCount int64) (reservation, err
 	b.mutex.Unlock()
 	if !isAcquired && !isStalled {
 		waitContext, cancel := clock.WithSlidingTimeout(ctx, budgetStallTimeout, b.checkProgress)
+		endWait := clock.BeginQueueWait(ctx, b.getSuccessTime)
 		isAcquired = b.semaphore.Acquire(waitContext, byteCount) == nil
+		endWait()
 		cancel()
 	}
 	if isAcquired {
@@ -55,6 +57,12 @@ func (b *budget) reserve(ctx context.Context, byteCount int64) (reservation, err
 	}
 	overdraft := reservation{nil, semaphore.NewWeighted(byteCount), byteCount}
 	return overdraft, overdraft.semaphore.Acquire(ctx, byteCount)
+}
+
+func (b *budget) getSuccessTime() time.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.successTime
 }
 
 // checkProgress updates isStalled for a waiter, and returns the earliest time at which that can be true.
