@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/logclient"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -90,6 +92,39 @@ func TestDelegationSurvivesSlowCheckpoints(t *testing.T) {
 		requireOneDelegation(t, writer)
 		stream.requireContent(cluster.openClient(), "/file")
 	})
+}
+
+// The checkpoint of the last stream waits behind the others for longer than a call's timeout and wire.OutcomeRetention together.
+func TestRevocationEndsAHolderWhoseCheckpointIsQueued(t *testing.T) {
+	for _, writeDelay := range []time.Duration{0, wire.OutcomeRetention + 20*time.Second} {
+		t.Run(writeDelay.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				const streamCount, path = 40, "/file"
+				writer, reader := cluster.openClient(), cluster.openClient()
+				cluster.delayCalls(writer, 15*time.Second, payloadclient.MethodStore)
+				writeStream := func(path string, length int) *testStream {
+					stream := writer.startStream(path)
+					for len(stream.expected) < length {
+						stream.extend(256 << 10)
+					}
+					return stream
+				}
+				for index := range streamCount {
+					writeStream(fmt.Sprint("/other", index), 1<<20)
+				}
+				time.Sleep(5 * time.Second) // The idle streams begin to return their delegations.
+				stream := writeStream(path, schema.ChunkSize)
+				stream.requireContent(reader, path)
+
+				time.Sleep(writeDelay)
+				stream.extend(1000)
+				counts := writer.GetDelegationCounts()
+				assert.EqualValues(t, 1, counts.Revocations)
+				assert.Less(t, counts.Returns, uint64(streamCount), "the queue must still exist")
+				stream.requireContent(reader, path)
+			})
+		})
+	}
 }
 
 func TestSlowStatRevokesNothing(t *testing.T) {

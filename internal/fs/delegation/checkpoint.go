@@ -36,10 +36,12 @@ func (h *holder) run(ctx context.Context) {
 	m := h.manager
 	committer := &committer{store: m.store, delegation: h.grant}
 	var nextLog *openLog
-	err := h.runCheckpoints(ctx, committer)
+	commitContext, cancelCommits := h.cancelAfterRevocation(ctx)
+	err := h.runCheckpoints(commitContext, committer)
 	if err == nil {
-		nextLog, err = h.commitLastRecords(ctx, committer)
+		nextLog, err = h.commitLastRecords(commitContext, committer)
 	}
+	cancelCommits()
 	switch h.lastSequence = committer.sequence; {
 	case err != nil:
 		h.requestEnd(endByRevocation)

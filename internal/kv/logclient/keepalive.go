@@ -17,6 +17,13 @@ func (w *Writer) StartKeepalives() {
 	w.keepaliveTimer = time.AfterFunc(keepaliveInterval, w.queueKeepalives)
 }
 
+// GetFailure returns nil, or the error with which every further record fails. Keepalives detect a fence while no record is pending.
+func (w *Writer) GetFailure() error {
+	w.transport.mutex.Lock()
+	defer w.transport.mutex.Unlock()
+	return w.err
+}
+
 // queueKeepalives requests an empty append for each member that has answered no record since the last call.
 func (w *Writer) queueKeepalives() {
 	t := w.transport
