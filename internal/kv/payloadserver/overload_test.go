@@ -39,8 +39,13 @@ func (f *fixture) writeChunk(client *testcluster.Client, length int) error {
 func (f *fixture) startWriters(clientCount, chunkCount, length int) *atomic.Int64 {
 	var runningCount atomic.Int64
 	runningCount.Store(int64(clientCount * chunkCount))
-	for range clientCount {
-		client := f.StartClient()
+	clients := make([]*testcluster.Client, clientCount)
+	for index := range clients {
+		clients[index] = f.StartClient()
+		// The node that a client asks for the route may not have heard of the code yet.
+		f.WaitUntil("the client knows the code", func() bool { return f.group != codedGroup || clients[index].Chunks.CanCode(f.t.Context(), f.group) })
+	}
+	for _, client := range clients {
 		for range chunkCount {
 			go func() {
 				defer runningCount.Add(-1)
