@@ -28,6 +28,8 @@ var (
 	ErrStateLost = errors.New("the cluster has been restored to an earlier state than this client has seen: mount it again")
 	// ErrNoListener is a cause of ErrNotSent: the host refused the connection, or its name does not exist.
 	ErrNoListener = errors.New("no node listens at this address")
+	// ErrReceiveTimeout is a cause of ErrNotSent or ErrUnreachable: the peer is suspected or has failed, because expected bytes did not arrive.
+	ErrReceiveTimeout = errors.New("no bytes received")
 
 	// ErrAccessDenied matches the RemoteError of a request that the caller's role does not permit.
 	ErrAccessDenied = errors.New("access denied")

@@ -3,13 +3,59 @@ package rpc_test
 import (
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 )
+
+// discardingConnection loses what is written to it while isDiscarding is true, and reports no error.
+type discardingConnection struct {
+	net.Conn
+	isDiscarding *atomic.Bool
+}
+
+func (c discardingConnection) Write(data []byte) (int, error) {
+	if c.isDiscarding.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+// The peer answers only on a connection that is idle between the suspicions (T222).
+func TestHalfOpenConnectionDoesNotProlongItsOwnTimeout(t *testing.T) {
+	for name, isEstablished := range map[string]bool{"in its handshake": false, "established": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				var dialCount atomic.Int64
+				var isDiscarding atomic.Bool
+				f.client = f.startClient(dialHook{f.network.NewEndpoint("client"), func(connection net.Conn) net.Conn {
+					if dialCount.Add(1) == 2 {
+						return discardingConnection{connection, &isDiscarding}
+					}
+					return connection
+				}})
+				require.NoError(t, f.call(methodBulkEcho))
+				if isEstablished {
+					require.NoError(t, f.call(methodEcho))
+				}
+				advanceTime(time.Second)
+
+				isDiscarding.Store(true)
+				startTime := time.Now()
+				for f.call(methodEcho) != nil && time.Since(startTime) < time.Minute {
+					advanceTime(10 * time.Millisecond)
+				}
+				require.LessOrEqual(t, time.Since(startTime), detector.FailureTimeout.Base+detectionLimit)
+			})
+		})
+	}
+}
 
 // dropWithoutReset removes the server's end of connection, and sends no packet about that.
 func dropWithoutReset(t *testing.T, connection *net.TCPConn) {

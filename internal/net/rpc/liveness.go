@@ -51,6 +51,9 @@ type connectionLiveness struct {
 	lastReceiveCount   uint64
 	// waitDuration sums the ticks in which the connection has expected bytes and received none.
 	waitDuration time.Duration
+	// independentDelay is the peer's delay at the start of that wait, or else the longest wait that another connection has ended since.
+	// It limits the delay in the failure timeout. The wait of a half-open connection raises the peer's delay, and would otherwise prolong itself.
+	independentDelay time.Duration
 	// hasUnansweredPing is true from a ping until bytes arrive.
 	hasUnansweredPing bool
 	durationSincePing time.Duration
@@ -120,17 +123,21 @@ func (p *peer) getIdleDelayLocked(now time.Time) time.Duration {
 
 // checkConnectionsLocked reports whether any connection expects bytes from the peer.
 func (p *peer) checkConnectionsLocked(now time.Time) (isBusy bool) {
-	hasReceived := false
+	hasReceived, longestEndedWait := false, time.Duration(0)
 	// One connection pings a slow peer even without a call, so that the timeouts shrink when that peer recovers.
 	needsPings := p.detector.GetDelay() > 0 && now.Sub(p.lastUseTime) < idleTimeout
 	for _, connection := range p.slots {
 		if connection != nil {
+			waitDuration := connection.waitDuration
 			connectionIsBusy, connectionHasReceived := connection.checkLivenessLocked(now, needsPings || p.isSuspected)
 			isBusy, needsPings = isBusy || connectionIsBusy, needsPings && !connection.isEstablished
-			hasReceived = hasReceived || connectionHasReceived
+			if connectionHasReceived {
+				hasReceived, longestEndedWait = true, max(longestEndedWait, waitDuration-p.detector.GetPingTimeout())
+			}
 		}
 	}
 	state := p.detector.Tick(now, isBusy, hasReceived)
+	p.updateIndependentDelaysLocked(longestEndedWait)
 	isNewSuspicion := state == detector.Suspected && p.failure == nil
 	switch {
 	case hasReceived:
@@ -141,6 +148,18 @@ func (p *peer) checkConnectionsLocked(now time.Time) (isBusy bool) {
 		p.beginSuspicionLocked(newReceiveTimeoutError(p.detector.GetWaitDuration()))
 	}
 	return isBusy
+}
+
+func (p *peer) updateIndependentDelaysLocked(longestEndedWait time.Duration) {
+	for _, connection := range p.slots {
+		switch {
+		case connection == nil:
+		case connection.waitDuration <= tickInterval:
+			connection.independentDelay = p.detector.GetDelay()
+		case longestEndedWait >= detector.MinSlowRoundTrip:
+			connection.independentDelay = max(connection.independentDelay, longestEndedWait)
+		}
+	}
 }
 
 func (c *clientConnection) checkLivenessLocked(now time.Time, needsPings bool) (isBusy, hasReceived bool) {
@@ -169,7 +188,7 @@ func (c *clientConnection) checkLivenessLocked(now time.Time, needsPings bool) (
 	c.durationSincePing += tickInterval
 	isPingDue := c.waitDuration >= c.peer.detector.GetPingTimeout() && !c.hasUnansweredPing || c.durationSincePing >= keepaliveInterval
 	switch {
-	case c.hasTimedOutLocked(detector.FailureTimeout):
+	case c.waitDuration >= detector.FailureTimeout.Scale(min(c.peer.detector.GetDelay(), c.independentDelay)):
 		c.closeLocked(newReceiveTimeoutError(c.waitDuration))
 	case isPingDue && c.isEstablished && !c.writer.isFull():
 		c.sendPingLocked(now)
@@ -201,5 +220,5 @@ func (c *clientConnection) getLongPollPingIntervalLocked() time.Duration {
 }
 
 func newReceiveTimeoutError(waitDuration time.Duration) error {
-	return fmt.Errorf("no bytes received for %v", waitDuration)
+	return fmt.Errorf("%w for %v", ErrReceiveTimeout, waitDuration)
 }
