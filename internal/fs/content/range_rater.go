@@ -33,7 +33,7 @@ func (r *rangeRater) rateRange(ctx context.Context, group uint64, failedGroups [
 	rating := rangeRating{
 		// A replicated write waits for its range to recover.
 		isUsable:      health.IsComplete || !isCoded,
-		isHealthy:     health.IsComplete && health.HasLeader && r.router.IsReachable(route.LeaderNodeId) && !health.IsShortOfSpace,
+		isHealthy:     health.IsComplete && !health.HasSuspectedMember && health.HasLeader && r.router.IsReachable(route.LeaderNodeId) && !health.IsShortOfSpace,
 		isSpaceClosed: isCoded && (route.Range.Code == nil || route.Range.IsSealed),
 	}
 	if health.IsUnderPressure {

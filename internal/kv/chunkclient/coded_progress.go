@@ -23,6 +23,9 @@ const (
 	// minRecoveryDuration separates two such periods.
 	minRecoveryDuration = time.Second
 
+	// pressureRefreshDelay precedes every timeout that depends on whether the saturation is widespread.
+	pressureRefreshDelay = 600 * time.Millisecond
+
 	// A hedge costs at most twice the bytes of a coded write, so one byte in hedgePeriod adds at most 4%.
 	hedgePeriod = 50
 	// maxHedgeBytes limits the hedges that a client saves up.
@@ -68,8 +71,8 @@ func (w *payloadWrite) checkCodedProgress(route *wire.Route) error {
 	if !descriptor.AcceptsPayload(w.operation.Group, w.reference) || !descriptor.HasWriteQuorum(func(*wire.ReplicaDescriptor) bool { return true }) {
 		return fmt.Errorf("range %016x is sealed or lacks a member", descriptor.RangeId)
 	}
-	if !w.client.leaderless.hasLeader(route) && w.keyResult != nil && !w.isKeyCommitted && time.Since(w.keyTime) >= leaderlessTimeout {
-		return fmt.Errorf("range %016x has had no leader for %v", descriptor.RangeId, leaderlessTimeout)
+	if err := w.checkLeader(route); err != nil {
+		return err
 	}
 	var pendingMembers []*wire.ReplicaDescriptor
 	storedCount := 0
@@ -84,6 +87,9 @@ func (w *payloadWrite) checkCodedProgress(route *wire.Route) error {
 	}
 	if w.majorityTime.IsZero() && quorum.IsMajority(storedCount, len(w.parts)) {
 		w.majorityTime = time.Now()
+	}
+	if time.Since(w.startTime) >= pressureRefreshDelay {
+		w.client.refreshPressures()
 	}
 	if err := w.checkFailures(pendingMembers); err != nil {
 		return err
@@ -102,12 +108,31 @@ func (w *payloadWrite) checkCodedProgress(route *wire.Route) error {
 	return w.checkLateMembers(pendingMembers)
 }
 
+// checkLeader gives up a range without a leader. General overload causes elections, so hedgeBudget then applies for half of the call's timeout.
+// If the leader has failed, checkFailures ends the wait earlier.
+func (w *payloadWrite) checkLeader(route *wire.Route) error {
+	isKeyPending, keyDuration := w.keyResult != nil && !w.isKeyCommitted, time.Since(w.keyTime)
+	if w.client.leaderless.hasLeader(route) || !isKeyPending || keyDuration < leaderlessTimeout {
+		return nil
+	}
+	if keyDuration < w.client.kv.GetTimeout()/2 && !w.admitRepetition() {
+		return nil
+	}
+	return fmt.Errorf("range %016x has had no leader for %v", route.Range.RangeId, leaderlessTimeout)
+}
+
+// admitRepetition reports whether the payload may be sent again without proof of a failure. Under general overload, it charges hedgeBudget.
+func (w *payloadWrite) admitRepetition() bool {
+	return !w.client.router.Pressures.IsSaturationWidespread() || w.client.hedges.takeBytes(int64(w.reference.Length))
+}
+
 // checkFailures waits for a saturated member about as long as its queue takes, because overload makes a node seem down for moments.
 func (w *payloadWrite) checkFailures(pendingMembers []*wire.ReplicaDescriptor) error {
 	c, now := w.client, time.Now()
 	for _, member := range pendingMembers {
-		transfer, isReachable := w.findTransfer(member), c.isReachable(member.NodeId)
-		if isReachable && !transfer.hasFailed() {
+		transfer, isOverloaded, isReachable := w.findTransfer(member), c.isPresumedOverloaded(member.NodeId), c.isReachable(member.NodeId)
+		wasRefusedInSuspicion := transfer.hasFailed() && errors.Is(transfer.err, rpc.ErrNotSent) && errors.Is(transfer.err, rpc.ErrReceiveTimeout)
+		if isReachable && (!transfer.hasFailed() || wasRefusedInSuspicion) {
 			continue
 		}
 		if now.Sub(w.lastFailureTime) > minRecoveryDuration {
@@ -116,6 +141,7 @@ func (w *payloadWrite) checkFailures(pendingMembers []*wire.ReplicaDescriptor) e
 		switch w.lastFailureTime = now; {
 		case transfer.hasFailed() && errors.Is(transfer.err, rpc.ErrNoListener): // Overload refuses no connection.
 			return transfer.err
+		case isOverloaded: // checkUnresponsiveMember gives the member up within hedgeBudget.
 		case now.Sub(w.firstFailureTime) < min(c.kv.GetPressure(member.NodeId).GetQueueDelay(), maxFailureDelay):
 		case !isReachable:
 			return fmt.Errorf("node %016x is unreachable", member.NodeId)

@@ -31,7 +31,8 @@ func (c *Client) hasWorkingQuorum(descriptor *wire.RangeDescriptor) bool {
 	// Disks that stall together share their cause, which no other choice of nodes avoids.
 	isStallShared := !descriptor.HasMajority(isAdvancing)
 	return descriptor.HasWriteQuorum(func(member *wire.ReplicaDescriptor) bool {
-		return c.isReachable(member.NodeId) && !c.failingNodes.hasRepeatedFault(member.NodeId) && (isStallShared || isAdvancing(member))
+		isRunning := c.isPresumedOverloaded(member.NodeId) || c.isReachable(member.NodeId)
+		return isRunning && !c.failingNodes.hasRepeatedFault(member.NodeId) && (isStallShared || isAdvancing(member))
 	})
 }
 

@@ -17,6 +17,8 @@ type RangeHealth struct {
 	// IsComplete reports that the range accepts payloads, and that no member of a write quorum has failed.
 	// A coded range needs every member, so an outlier makes it incomplete too.
 	IsComplete bool
+	// HasSuspectedMember reports a coded range that is complete only if an unreachable member is merely overloaded.
+	HasSuspectedMember bool
 	// IsShortOfSpace and IsUnderPressure describe the worst member.
 	IsShortOfSpace, IsUnderPressure bool
 	// QueueDelay is the longest one of a member.
@@ -36,6 +38,9 @@ func (c *Client) RateRange(group uint64) RangeHealth {
 		health.IsComplete = false
 	}
 	for _, member := range descriptor.Replicas {
+		if descriptor.Code != nil && c.isPresumedOverloaded(member.NodeId) {
+			health.HasSuspectedMember = true
+		}
 		if fullTime, wasFull := c.fullTimes.Load(member.NodeId); wasFull && time.Since(fullTime.(time.Time)) < fullPeriod {
 			health.IsShortOfSpace = true
 		}

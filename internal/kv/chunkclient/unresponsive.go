@@ -42,13 +42,25 @@ func (c *Client) avoidsUnresponsiveMember(descriptor *wire.RangeDescriptor) bool
 	return c.findUnresponsiveMember(descriptor) != nil && !c.router.Pressures.IsSaturationWidespread()
 }
 
-// checkUnresponsiveMember gives up such a member. Under general overload, hedgeBudget limits that.
-func (w *payloadWrite) checkUnresponsiveMember(descriptor *wire.RangeDescriptor, pendingMembers []*wire.ReplicaDescriptor) error {
-	c, member := w.client, w.client.findUnresponsiveMember(descriptor)
-	if !w.avoidsOutlier || !slices.Contains(pendingMembers, member) {
-		return nil
+// refreshPressures fetches the gossiped pressure of the nodes of many coded ranges, unless a general overload is known.
+// The members of a client's own few writes are too small a sample to show one.
+func (c *Client) refreshPressures() {
+	if c.router.Pressures.BeginSurvey() {
+		c.router.RefreshRoutePageInBackground(wire.FirstCodedGroup)
 	}
-	if c.router.Pressures.IsSaturationWidespread() && !c.hedges.takeBytes(int64(w.reference.Length)) {
+}
+
+// isPresumedOverloaded reports whether general overload explains the suspicion of the node. A client has no delay for a
+// node before its first round trips, so each new client suspects an overloaded node, and must not repeat its bytes for that.
+func (c *Client) isPresumedOverloaded(nodeID uint64) bool {
+	address, _ := c.router.GetAddress(nodeID)
+	return c.router.RPC.IsSuspected(address) && c.router.RPC.GetWaitDuration(address) < maxFailureDelay && c.router.Pressures.IsSaturationWidespread()
+}
+
+// checkUnresponsiveMember gives up an unresponsive member. Under general overload, hedgeBudget limits that.
+func (w *payloadWrite) checkUnresponsiveMember(descriptor *wire.RangeDescriptor, pendingMembers []*wire.ReplicaDescriptor) error {
+	member := w.client.findUnresponsiveMember(descriptor)
+	if !w.avoidsOutlier || !slices.Contains(pendingMembers, member) || !w.admitRepetition() {
 		return nil
 	}
 	return fmt.Errorf("node %016x has sent no byte for at least %v", member.NodeId, unresponsiveTimeout.Base)

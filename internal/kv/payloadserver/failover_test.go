@@ -82,3 +82,28 @@ func TestFailureOfASlowMemberStallsNoWrite(t *testing.T) {
 		assert.False(t, client.Chunks.RateRange(f.group).IsComplete, "the next attempt must avoid the member")
 	})
 }
+
+// The member's first round trip exceeds the suspicion timeout, and the client has no budget for a hedge.
+func TestSlowMemberIsAwaitedUnderGeneralOverload(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		leaderIndex := f.WaitForLeader(f.group)
+		f.Network.LimitInboundBandwidth(f.GetNodeName((leaderIndex+1)%f.voterCount), 2<<20)
+		f.Network.LimitInboundBandwidth(f.GetNodeName((leaderIndex+2)%f.voterCount), 2<<20)
+		runningCount := f.startWriters(24, 8, 1<<20)
+		f.WaitUntil("a new client knows of the general overload", func() bool {
+			f.client = f.StartClient()
+			defer time.Sleep(time.Second)
+			return f.client.Chunks.CanCode(t.Context(), f.group) && kvclient.NewRouter(f.client.KV).Pressures.IsSaturationWidespread()
+		})
+
+		slowName := f.GetNodeName((leaderIndex + 3) % f.voterCount)
+		f.Network.SetAddedLatency(slowName, 700*time.Millisecond)
+		result := make(chan error, 1)
+		go func() { result <- f.attemptChunk(f.client) }()
+		f.WaitUntil("the client suspects the member", func() bool { return kvclient.NewRouter(f.client.KV).RPC.IsSuspected(slowName) })
+		assert.True(t, f.client.Chunks.RateRange(f.group).HasSuspectedMember, "the next attempt must prefer another range")
+		assert.NoError(t, f.attemptChunk(f.client), "an attempt that begins in the suspicion")
+		assert.NoError(t, <-result, "an attempt that began before the suspicion")
+		f.WaitUntil("all writes end", func() bool { return runningCount.Load() == 0 })
+	})
+}

@@ -16,14 +16,21 @@ const (
 	stallLifetime = 2 * time.Second
 	// minProbeInterval applies to a node that is not known to be saturated.
 	minProbeInterval = 200 * time.Millisecond
+	// minSurveyInterval is about the time in which a node becomes saturated and gossip spreads its pressure.
+	minSurveyInterval = 2 * time.Second
 	// widespreadDivisor is the inverse of the largest share of saturated nodes whose load the others can take.
 	widespreadDivisor = 4
+	// widespreadLifetime is how long a saturation counts toward that share unless a response refutes it.
+	// A client that waits in the queue of one node hears nothing of the others, which is no sign of their recovery.
+	widespreadLifetime = time.Minute
 )
 
 // PressureCache holds the latest pressure that a client has heard of each node address. It is safe for concurrent use.
 type PressureCache struct {
 	mutex   sync.Mutex
 	reports map[string]pressureReport
+	// surveyTime is when BeginSurvey last returned true.
+	surveyTime time.Time
 }
 
 type pressureReport struct {
@@ -57,11 +64,25 @@ func (c *PressureCache) IsSaturationWidespread() bool {
 	defer c.mutex.Unlock()
 	saturatedCount := 0
 	for _, report := range c.reports {
-		if report.getCurrentPressure().IsSaturated() {
+		if report.pressure.IsSaturated() && time.Since(report.arrivalTime) < widespreadLifetime {
 			saturatedCount++
 		}
 	}
 	return saturatedCount > max(1, len(c.reports)/widespreadDivisor)
+}
+
+// BeginSurvey reports whether the caller should fetch the pressure of many nodes, because a widespread saturation may be unknown.
+func (c *PressureCache) BeginSurvey() bool {
+	if c.IsSaturationWidespread() {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.surveyTime) < minSurveyInterval {
+		return false
+	}
+	c.surveyTime = time.Now()
+	return true
 }
 
 // getCurrentPressure returns nil once the report has expired.
