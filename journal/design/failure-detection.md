@@ -87,3 +87,21 @@ A refused connection ends the wait at once. A transfer that waits for a credit p
 - A path that completes dials but drops data gets its relay after 5 s. Followers forward requests meanwhile.
 - A faulty disk or link goes unnoticed while its node's processor is saturated, until it stalls.
 - A request restarts its timeout when an earlier request *of its own client* completes. One that waits alone for 25 s behind other clients still fails, unless it waits for a credit.
+
+## Suspicions under general overload
+
+A new client has no delay for any node, so it suspected each node that lacked processor time, and sent its chunk again: 1,367 of 1,447 abandoned attempts. Each row is one run of `--bottleneck cpu` and includes the rows above it. The load average was 60 to 180, so the last three do not differ beyond noise. No write failed.
+
+| Change | Bytes per byte | Abandoned attempts |
+|---|---|---|
+| None | 2.58 | 1,447 |
+| A suspected member is awaited, and its range stays usable | 1.70 | 130 |
+| A saturation counts for a minute, and a late write fetches the gossiped pressure | 1.61 | 94 |
+| A range without a leader is awaited for 5 s | 1.61 | 104 |
+| It is awaited for half of the call's timeout | 1.71 | 175 |
+
+The bound of 1.6 is missed. In the last run, 165 attempts were abandoned by clients that knew of no general overload, most of them within the first 4 s, before pressure had spread. Not tried: counting the client's own slow round trips as evidence. Counting suspected nodes was rejected, because the failure of a rack would then stall writes for 5 s.
+
+## A revoked holder in a queue
+
+The overload soak had two `EIO` while waiting for the end of a delegation. In virtual time, a holder whose checkpoint waited for memory asked for the outcome of its revocation only afterwards. That wait did not count as progress. Once it did, the write still failed, because outcomes expire after 40 s. The holder now settles a delegation whose log has failed beside its commit, and cancels the commit only once the outcome exists (`TestRevocationEndsAHolderWhoseCheckpointIsQueued`). Canceling at the log's failure was rejected: without two of the log's nodes, only the holder can commit the records.
