@@ -18,9 +18,9 @@ func (f *FileSystem) Lookup(ctx context.Context, credentials Credentials, parent
 // which may be nil, the other attributes are those of previous. They change with
 // every entry, so no lease on them lasts.
 func (f *FileSystem) RepeatLookup(ctx context.Context, credentials Credentials, parent uint64, name string, previous *Attributes) (*Attributes, error) {
-	attributes := f.lookUpLeased(credentials, parent, name, previous)
+	attributes := f.LookUpLeased(credentials, parent, name, previous)
 	if attributes == nil && f.prefetcher.prefetchListed(ctx, parent, name) {
-		attributes = f.lookUpLeased(credentials, parent, name, previous)
+		attributes = f.LookUpLeased(credentials, parent, name, previous)
 	}
 	isHit := attributes != nil
 	if !isHit {
@@ -56,9 +56,9 @@ func (f *FileSystem) HasLeasedEntry(parent uint64, name string, inode uint64) bo
 	return entry.isCurrent && decodeEntry(name, entry.value).Inode == inode
 }
 
-// lookUpLeased returns the result of a lookup that succeeds under read leases, or
+// LookUpLeased returns the result of a lookup that succeeds under read leases, or
 // nil. It runs for each component of each path, so it avoids a walk's allocations.
-func (f *FileSystem) lookUpLeased(credentials Credentials, parent uint64, name string, previous *Attributes) *Attributes {
+func (f *FileSystem) LookUpLeased(credentials Credentials, parent uint64, name string, previous *Attributes) *Attributes {
 	parentAccess, _ := f.cache.findLeasedValue(parent, schema.AccessKey())
 	entry := f.cache.findValue(parent, schema.EntryKey(name))
 	if parentAccess == nil || !entry.isCurrent || entry.value == nil {

@@ -145,7 +145,7 @@ func (s *server) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.Stat
 	})
 }
 
-// fillEntry fills the reply that gives the kernel a reference to target. Its timeouts stay zero.
+// fillEntry fills the reply that gives the kernel a reference to target. It sets no timeout.
 func fillEntry(out *fuse.EntryOut, target *node, attributes *fs.Attributes) {
 	out.NodeId = target.ID
 	fillAttributes(&out.Attr, target, attributes)

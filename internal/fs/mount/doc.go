@@ -2,7 +2,7 @@
 //
 // Package fs holds every POSIX rule. This package only translates requests, and
 // prevents the kernel from weakening what fs promises. Every file uses direct I/O
-// (but see sizecache/bufferedread.go) and every kernel timeout is zero, which leaves five
+// (but see sizecache/bufferedread.go) and every attribute timeout is zero, which leaves five
 // kinds of kernel state:
 //
 //   - The kernel splits a large read or write into several requests. The first
@@ -15,7 +15,7 @@
 //   - The kernel decides some renames from the identity of its own inodes, so
 //     every name gets its own node ID. It also assumes that a call
 //     removed the directory that it looked up, and resolves ".." by itself. See
-//     package dentry.
+//     package dentry, and package entrygrant for the entries that get a timeout.
 //   - The kernel checks permissions against its cached mode and owner. See
 //     permissions.go and credentials.go.
 //

@@ -34,8 +34,10 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		}
 		if err = s.syncPermissions(ctx, header, found); err != nil {
 			s.nodes.Forget(found.ID, 1)
+			return err
 		}
-		return err
+		out.SetEntryTimeout(s.resolver.GrantEntry(header.Pid, parent.getLocation(name), found.Node))
+		return nil
 	})
 }
 
@@ -138,8 +140,8 @@ func (s *server) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fu
 }
 
 func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
-	if s.resolver.FinishOwnRename(input.Pid) {
-		return fuse.OK
+	if isServed, err := s.resolver.FinishOwnRename(input.Pid); isServed {
+		return s.getStatus(&input.InHeader, err)
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, oldParent *node) error {
 		newParent := s.findNode(input.Newdir)

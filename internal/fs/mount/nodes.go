@@ -3,6 +3,7 @@ package mount
 import (
 	"sync/atomic"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/dentry"
 )
 
@@ -44,5 +45,12 @@ func (s *server) openNamespace() {
 		RunOwnCall:            func(function func() error) error { return s.runAsOwnCall(&ownCall{}, function) },
 		IsOwnThread:           func(threadID uint32) bool { return s.findOwnCall(threadID) != nil },
 		FindRepeatableReply:   s.findRepeatableReply,
+		HasCachedPermissions:  hasCachedPermissions,
 	})
+}
+
+// hasCachedPermissions reports whether the kernel has applied the mode and the owner of attributes to entry.
+func hasCachedPermissions(entry *dentry.Node, attributes *fs.Attributes) bool {
+	last := getNode(entry).permissions.last.Load()
+	return last.isCached.Load() && last.permissions == permissions{attributes.Mode, attributes.UserID, attributes.GroupID}
 }

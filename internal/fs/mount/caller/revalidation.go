@@ -1,6 +1,14 @@
 package caller
 
-import "bytes"
+import (
+	"bytes"
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// revalidationFunction sends the LOOKUP of a cached entry, and applies its reply.
+const revalidationFunction = "fuse_dentry_revalidate"
 
 // IsRevalidating reports whether the LOOKUP request of threadID is known to check an entry that the kernel has cached.
 // The request equals a first lookup, so this reads the kernel's stack, which needs CAP_SYS_ADMIN.
@@ -12,11 +20,55 @@ func (i *Inspector) IsRevalidating(threadID uint32) bool {
 			return false
 		}
 		stack, err := readFile(threadFile{threadID, "stack"})
-		if bytes.Contains(stack, []byte("fuse_dentry_revalidate")) {
+		if bytes.Contains(stack, []byte(revalidationFunction)) {
 			return true
 		} else if err != nil || bytes.Contains(stack, []byte("fuse_lookup")) {
 			return false
 		}
 	}
 	return false
+}
+
+// WatchRevalidation takes a thread for which IsRevalidating has held. The result reports whether that
+// revalidation is certain to have ended: the thread has exited, is blocked elsewhere, or has run for too long.
+func WatchRevalidation(threadID uint32) (hasEnded func() bool) {
+	var lastTickCount, increaseCount int64
+	return func() bool {
+		if _, err := unix.Getpgid(int(threadID)); errors.Is(err, unix.ESRCH) || isBlockedOutsideRevalidation(threadID) {
+			return true
+		}
+		// One increase of any size can be a pause of the virtual processor.
+		if tickCount, err := readTickCount(threadID); err == nil && tickCount > lastTickCount {
+			lastTickCount, increaseCount = tickCount, increaseCount+1
+		}
+		return increaseCount > runningTickCount
+	}
+}
+
+// isBlockedOutsideRevalidation trusts the stack only if the thread has not run while that was read.
+func isBlockedOutsideRevalidation(threadID uint32) bool {
+	switchCount, err := readSwitchCount(threadID)
+	if err != nil || !isBlocked(threadID) {
+		return false
+	}
+	stack, err := readFile(threadFile{threadID, "stack"})
+	if err != nil || bytes.Contains(stack, []byte(revalidationFunction)) || !isBlocked(threadID) {
+		return false
+	}
+	laterSwitchCount, err := readSwitchCount(threadID)
+	return err == nil && laterSwitchCount == switchCount
+}
+
+func isBlocked(threadID uint32) bool {
+	content, err := readFile(threadFile{threadID, "syscall"})
+	return err == nil && !bytes.HasPrefix(content, []byte("running"))
+}
+
+// readSwitchCount returns how often the thread has blocked.
+func readSwitchCount(threadID uint32) (int64, error) {
+	status, err := readFile(threadFile{threadID, "status"})
+	if err != nil {
+		return 0, err
+	}
+	return findNumber(status, "voluntary_ctxt_switches:")
 }

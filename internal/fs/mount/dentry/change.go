@@ -34,7 +34,7 @@ func (r *Resolver) Unlink(ctx context.Context, caller Caller, location Location)
 		return r.FileSystem.Unlink(ctx, caller.Credentials, location.Parent.Inode, location.Name)
 	})
 	if err == nil {
-		r.Nodes.unbind(location.getNodeName())
+		r.recordRemoval(location)
 	}
 	return err
 }
@@ -44,21 +44,30 @@ func (r *Resolver) RemoveDirectory(ctx context.Context, caller Caller, location 
 	if err := r.submounts.keepFormerChildMounts(ctx, caller.ThreadID, r.Nodes.FindChild(location)); err != nil {
 		return err
 	}
-	victim := r.lastLookups.findDirectory(caller.ThreadID, location.getNodeName())
+	victim := r.findVictim(caller.ThreadID, location.getNodeName())
 	err := r.FileSystem.RemoveDirectoryExpecting(ctx, caller.Credentials, location.Parent.Inode, location.Name, victim)
 	if err == nil {
-		r.Nodes.unbind(location.getNodeName())
+		r.recordRemoval(location)
 	}
 	return err
 }
 
+func (r *Resolver) recordRemoval(location Location) {
+	r.Nodes.unbind(location.getNodeName())
+	location.Parent.hasNewChange.Store(true)
+}
+
 // FinishOwnRename precedes Rename. It reports whether it has served the RENAME of threadID, which only moves the kernel's entry (filemove.go).
-func (r *Resolver) FinishOwnRename(threadID uint32) bool {
+func (r *Resolver) FinishOwnRename(threadID uint32) (isServed bool, _ error) {
 	move := r.submounts.findFileMove(threadID)
-	if move != nil {
-		r.Nodes.rebind(move.file, move.newName, func(nodeName) {})
+	if move == nil {
+		return false, nil
 	}
-	return move != nil
+	if !move.isFileLookedUp.Load() {
+		return true, unix.ESTALE // The kernel has used the grant of a directory that has taken the old name.
+	}
+	r.Nodes.rebind(move.file, move.newName, func(nodeName) {})
+	return true, nil
 }
 
 // Rename serves a RENAME with the flags of renameat2. It passes names, not the nodes that the kernel
@@ -73,6 +82,14 @@ func (r *Resolver) Rename(ctx context.Context, caller Caller, source, target Loc
 	if err := r.submounts.keepFormerChildMounts(ctx, caller.ThreadID, replaced); err != nil {
 		return err
 	}
+	if err := r.prepareMove(ctx, oldName, moved); err != nil {
+		return err
+	}
+	if isExchange {
+		if err := r.prepareMove(ctx, newName, displaced); err != nil {
+			return err
+		}
+	}
 	if moved != nil {
 		endMove := moved.beginMove(oldName, isExchange)
 		defer func() { endMove(err == nil) }()
@@ -81,7 +98,7 @@ func (r *Resolver) Rename(ctx context.Context, caller Caller, source, target Loc
 		endMove := displaced.beginMove(newName, true)
 		defer func() { endMove(err == nil) }()
 	}
-	victim := r.lastLookups.findDirectory(caller.ThreadID, newName)
+	victim := r.findVictim(caller.ThreadID, newName)
 	if err := r.Nodes.removeRetaining(replaced, func() error {
 		_, err := r.FileSystem.RenameExpecting(ctx, caller.Credentials, source.Parent.Inode, source.Name, target.Parent.Inode, target.Name, flags, victim)
 		return err

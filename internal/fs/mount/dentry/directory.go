@@ -22,9 +22,20 @@ func (n *Node) findChangingDirectory() *fs.Attributes {
 }
 
 // ReadDirectoryAttributes returns the reply to a GETATTR or STATX request on a directory.
-func (r *Resolver) ReadDirectoryAttributes(ctx context.Context, threadID uint32, target *Node) (attributes *fs.Attributes, err error) {
+func (r *Resolver) ReadDirectoryAttributes(ctx context.Context, threadID uint32, target *Node) (*fs.Attributes, error) {
+	r.Nodes.grants.RecordRequest(threadID)
+	target.isInstantiated.Store(true)
+	attributes, err := r.readAttributes(ctx, threadID, target)
+	if err != nil {
+		return nil, err
+	}
+	// The entries are checked after the permissions, as by a LOOKUP.
+	return attributes, r.confirmGrants(ctx, target)
+}
+
+func (r *Resolver) readAttributes(ctx context.Context, threadID uint32, target *Node) (attributes *fs.Attributes, err error) {
 	parent := r.Nodes.findParent(target)
-	position := r.pathWalks.recordCheck(threadID, target)
+	position := r.pathWalks.recordCheck(threadID, target, r.Nodes.getGrantParentID(target))
 	if err := r.checkAscent(threadID, target); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ package dentry
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,8 @@ const fileScanInterval = time.Second
 type fileMove struct {
 	file             *Node
 	oldName, newName nodeName
+	// isFileLookedUp reports that a LOOKUP of the rename has found file.
+	isFileLookedUp atomic.Bool
 }
 
 // findCoveredFile returns a node of inode that has a mount on it and that the mount can move, or nil.
@@ -70,7 +73,7 @@ func (k *submountKeeper) startFileMove(file *Node, newName nodeName) {
 	if _, isMoving := k.movingNodes.LoadOrStore(file, nil); isMoving {
 		return
 	}
-	move := &fileMove{file, k.Nodes.getName(file), newName}
+	move := &fileMove{file: file, oldName: k.Nodes.getName(file), newName: newName}
 	if move.oldName == newName { // Another move has just ended.
 		k.movingNodes.Delete(file)
 		return
@@ -148,6 +151,7 @@ func (k *submountKeeper) answerMoveLookup(ctx context.Context, move *fileMove, p
 	if move.oldName == (nodeName{parent.ID, name}) {
 		if k.Nodes.findBinding(move.oldName) == file {
 			if entry, isCached := k.repeatFileEntry(file); isCached {
+				move.isFileLookedUp.Store(true)
 				return entry, nil
 			}
 		}

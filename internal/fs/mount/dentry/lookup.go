@@ -33,6 +33,7 @@ func (t *Table) repeatEntry(n *Node) Entry {
 
 // LookUp serves a LOOKUP of threadID.
 func (r *Resolver) LookUp(ctx context.Context, threadID uint32, parent *Node, component string) (Entry, error) {
+	r.Nodes.grants.RecordRequest(threadID)
 	name := nodeName{parent.ID, component}
 	if move := r.submounts.findFileMove(threadID); move != nil && (move.oldName == name || move.newName == name) {
 		return r.submounts.answerMoveLookup(ctx, move, parent, component)
@@ -75,10 +76,11 @@ func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *N
 		}
 	}
 	if err != nil {
+		r.lastLookups.record(threadID, name, nil, r.Nodes.grantCount.Load())
 		r.pathWalks.recordLookup(threadID, parent, nil, nil)
 		return Entry{}, err
 	}
-	r.lastLookups.record(threadID, name, attributes)
+	r.lastLookups.record(threadID, name, attributes, r.Nodes.grantCount.Load())
 	if bound != nil && attributes.IsDirectory() {
 		r.prefetchChangedNames(ctx, threadID, bound, name.name)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/entrygrant"
 )
 
 // nodeName is a name in the directory whose node ID is parentID.
@@ -39,11 +40,16 @@ type Node struct {
 	appenderThreadID uint32
 	// releaseInode is nil unless the node keeps its inode from reclamation.
 	releaseInode func()
+	grant        grantState
 
 	// appenderCount is the number of open handles with O_APPEND.
 	appenderCount atomic.Int32
 	// lastChangeTime is the time of this mount's last create or rename in this directory, or nil.
 	lastChangeTime atomic.Pointer[time.Time]
+	// hasNewChange reports a create, a rename or a removal by this mount in this directory since its last lookup.
+	hasNewChange atomic.Bool
+	// isInstantiated reports that the kernel has sent a GETATTR of this directory, and so has made an entry for it.
+	isInstantiated atomic.Bool
 	// move is set while this mount is moving the node, so that name may lag behind the store.
 	move atomic.Pointer[localMove]
 	// isInPlaceholder is cleared only by startMove. See placeholder.go.
@@ -76,6 +82,8 @@ func (n *Node) getDirectoryAttributes() *fs.Attributes {
 type Table struct {
 	newState    func(*Node) any
 	retainInode func(inode uint64) (release func())
+	grants      *entrygrant.Table
+	grantCount  atomic.Uint64
 
 	mutex sync.Mutex
 	nodes map[uint64]*Node
@@ -83,6 +91,8 @@ type Table struct {
 	bindings map[nodeName]*Node
 	// formerBindings[name].formerBinding.name == name, and name has not been bound since.
 	formerBindings map[nodeName]*Node
+	// lastGrantedNodes[name].grant.name == name. It outlasts the grant, as a call that has used the entry can.
+	lastGrantedNodes map[nodeName]*Node
 	// childCounts counts the bindings of each parentID.
 	childCounts map[uint64]int
 	// nodeCounts counts the nodes of each inode.
@@ -93,14 +103,16 @@ type Table struct {
 // NewTable returns a table that has only the root. retainInode is fs.FileSystem.RetainInode.
 func NewTable(newState func(*Node) any, retainInode func(inode uint64) (release func())) *Table {
 	t := &Table{
-		newState:       newState,
-		retainInode:    retainInode,
-		nodes:          make(map[uint64]*Node),
-		bindings:       make(map[nodeName]*Node),
-		formerBindings: make(map[nodeName]*Node),
-		childCounts:    make(map[uint64]int),
-		nodeCounts:     make(map[uint64]int),
-		lastID:         fuse.FUSE_ROOT_ID - 1,
+		newState:         newState,
+		retainInode:      retainInode,
+		nodes:            make(map[uint64]*Node),
+		bindings:         make(map[nodeName]*Node),
+		formerBindings:   make(map[nodeName]*Node),
+		grants:           entrygrant.NewTable(readKernelTime),
+		lastGrantedNodes: make(map[nodeName]*Node),
+		childCounts:      make(map[uint64]int),
+		nodeCounts:       make(map[uint64]int),
+		lastID:           fuse.FUSE_ROOT_ID - 1,
 	}
 	t.insertLocked(t.newNodeLocked(fs.RootInode, false))
 	return t
@@ -316,6 +328,7 @@ func (t *Table) Forget(id, lookupCount uint64) {
 	}
 	forgotten.releaseInodeLocked()
 	t.deleteFormerBindingLocked(forgotten)
+	t.forgetGrantsLocked(forgotten)
 	t.removeIfUnusedLocked(forgotten)
 }
 

@@ -52,8 +52,8 @@ func (w *pathWalks) recordLookup(threadID uint32, parent, found *Node, attribute
 	}
 }
 
-// recordCheck notes a GETATTR of directory, and returns the thread's position.
-func (w *pathWalks) recordCheck(threadID uint32, directory *Node) walkPosition {
+// recordCheck notes a GETATTR of directory, and returns the thread's position. grantParentID is the result of getGrantParentID.
+func (w *pathWalks) recordCheck(threadID uint32, directory *Node, grantParentID uint64) walkPosition {
 	slot := &w[threadID%lookupSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
@@ -62,6 +62,9 @@ func (w *pathWalks) recordCheck(threadID uint32, directory *Node) walkPosition {
 		slot.step, slot.startInode, slot.nodeID = stepChecked, directory.Inode, directory.ID
 	case slot.threadID == threadID && slot.step == stepEntered && slot.nodeID == directory.ID:
 		slot.step = stepChecked
+	case slot.threadID == threadID && slot.step == stepChecked && slot.nodeID == grantParentID:
+		// If this is a new call instead, its path has another start or the depth is too high. Either makes the mount read the times.
+		slot.nodeID, slot.depth = directory.ID, slot.depth+1
 	default:
 		slot.walkPosition = walkPosition{}
 	}

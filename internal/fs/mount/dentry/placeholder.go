@@ -35,6 +35,11 @@ func (t *Table) newPlaceholder() *Node {
 
 // insertPlaceholder succeeds once ".." of moved has stopped leading to formerParent, or if no ancestor can hold a placeholder.
 func (k *submountKeeper) insertPlaceholder(formerParent, moved *Node) error {
+	ctx, cancel := context.WithTimeout(k.ctx, ownLookupTimeout)
+	defer cancel()
+	if err := k.prepareMove(ctx, k.Nodes.getName(moved), moved); err != nil {
+		return err
+	}
 	name, inserted := k.Nodes.unbindNode(moved), &insertion{k.Nodes.newPlaceholder(), moved}
 	result := make(chan error, 1)
 	k.tasks.StartTask(func() {

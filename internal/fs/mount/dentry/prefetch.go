@@ -10,7 +10,10 @@ import (
 const busyDirectoryDuration = 20 * time.Millisecond
 
 // RecordChange notes a create or a rename in the directory n.
-func (n *Node) RecordChange() { n.lastChangeTime.Store(new(time.Now())) }
+func (n *Node) RecordChange() {
+	n.lastChangeTime.Store(new(time.Now()))
+	n.hasNewChange.Store(true)
+}
 
 // prefetchChangedNames runs when a thread has looked up directory under name. If
 // the directory is busy, it caches the names that the thread will create or rename in it.

@@ -43,6 +43,8 @@ type Config struct {
 	IsOwnThread func(threadID uint32) bool
 	// FindRepeatableReply returns attributes of bound that can answer a LOOKUP of location without a read, or nil.
 	FindRepeatableReply func(threadID uint32, location Location, bound *Node) *fs.Attributes
+	// HasCachedPermissions reports whether the kernel has the mode and the owner of attributes for target.
+	HasCachedPermissions func(target *Node, attributes *fs.Attributes) bool
 }
 
 // environment is what a Resolver shares with its submountKeeper.

@@ -172,6 +172,9 @@ func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, par
 	// A directory without a node has no mount. Its lookup holds the lock of the parent, and must not wait for a scan.
 	if attributes != nil && attributes.IsDirectory() && k.Nodes.HasNode(attributes.Inode) {
 		if moved := k.findSubmountDirectory(attributes.Inode); moved != nil && moved.move.Load() == nil {
+			if k.prepareMove(ctx, k.Nodes.getName(moved), moved) != nil {
+				return ErrKeepEntry
+			}
 			k.Nodes.rebind(moved, name, func(formerName nodeName) { k.formerNames.Store(formerName, moved) })
 			if !k.IsOwnThread(threadID) {
 				k.startMove(moved, k.Nodes.getPath(moved)) // The caller may itself hold the locks of a rename.
@@ -292,7 +295,7 @@ func (k *submountKeeper) startMove(directory *Node, path string) <-chan bool {
 		err := k.RunOwnCall(func() error {
 			for {
 				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
-				if err := k.attemptMove(directory, path); !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.EINTR) || !clock.Sleep(ctx, kernelPollInterval) {
+				if err := k.attemptMove(ctx, directory, path); !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.EINTR) || !clock.Sleep(ctx, kernelPollInterval) {
 					return err
 				}
 			}
@@ -306,9 +309,13 @@ func (k *submountKeeper) startMove(directory *Node, path string) <-chan bool {
 }
 
 // attemptMove must be called within RunOwnCall.
-func (k *submountKeeper) attemptMove(directory *Node, path string) error {
+func (k *submountKeeper) attemptMove(ctx context.Context, directory *Node, path string) error {
 	k.moveMutex.Lock()
 	defer k.moveMutex.Unlock()
+	// The GETATTR of the root is answered at once for an own call.
+	if err := k.confirmGrants(ctx, k.Nodes.FindNode(fuse.FUSE_ROOT_ID)); err != nil {
+		return err
+	}
 	descriptor, err := k.Connection.OpenPath(path, unix.O_PATH)
 	if err != nil {
 		return err

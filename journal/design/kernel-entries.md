@@ -1,0 +1,37 @@
+# Entries cached in the kernel
+
+With zero timeouts, each directory of a path costs a GETATTR and a LOOKUP. `import numpy` from a directory at depth 3 sent 2,642 LOOKUP and 3,287 GETATTR requests for 95 files.
+
+## The premise
+
+The design needs a GETATTR of a directory before each use of a cached entry in it, in the same call. It was checked in `fs/namei.c` and `fs/fuse/dir.c` of Linux 6.1.197 and 6.12.124. For newer kernels, only `fuse_dentry_revalidate` and `lookup_inode_permission_may_exec` were read, and the tests ran on 7.3.
+
+| User of a cached entry | Result |
+|---|---|
+| A component of a path, `open`, `unlink`, `rmdir`, the source of `rename` or `link` | `link_path_walk` calls `may_lookup` before each name, also the last. `fuse_permission` then sends GETATTR, for root too, and leaves RCU mode. |
+| `O_EXCL`, `mkdir`, the target of `link` or `rename`, a call repeated after `ESTALE` | They ignore the timeout (`LOOKUP_EXCL`, `LOOKUP_RENAME_TARGET`, `LOOKUP_REVAL`). |
+| `lookup_one` and its variants, for nfsd and overlayfs | `lookup_one_common` checks the permission first. |
+| The fast permission check of the newest kernels | It needs `IOP_FASTPERM_MAY_EXEC`. The tests below would fail if FUSE set that. |
+| `ovl_revalidate_real` | **The premise is false**: for a merged directory, only the top layer's permission is checked. overlayfs can notice the replacement of a directory in a lower layer one timeout later. It already caches listings and absent names without a bound, and leaves such changes undefined. |
+
+## Counterexamples to the first five rules
+
+| Rule as proposed | Counterexample | Now |
+|---|---|---|
+| A lease on the entry covers a grant | `chmod` and the sticky bit use the owner from the last LOOKUP. After a remote `chown`, the new owner's `chmod` failed. | A grant also needs the child's mode and owner to equal those in the kernel. |
+| Files get grants | The LOOKUP of a file corrects its cached size, and gives an appender its own node. No GETATTR can replace a node. | Only directories get grants. A file's entry is rarely used twice within a timeout. |
+| Absent names get grants | Their LOOKUP is never a revalidation, and each local create would have to end a grant. | None. |
+| The thread's next request ends the pending state | `readlink`, `O_PATH` and a mount point send none. The thread may sleep, spin or exit, and its directory would be blocked for good. | `/proc` also proves it: the thread is gone, is blocked outside `fuse_dentry_revalidate`, or has used three ticks. So only a LOOKUP that was seen in that function gets a grant. |
+| A local rename moves the grant | The timeout belongs to the dentry. A queued revalidation of the old name applies it under any later name, and `d_splice_alias` moves entries too. | A reply that can move an entry waits for its grant, and that node gets no more. |
+| The grant ends on `CLOCK_MONOTONIC_COARSE` | That clock follows jiffies, and can lag by a whole pause of a virtual processor. | `times(2)` returns the jiffies themselves. |
+| The victim of `rmdir` is the thread's last lookup | There may be none. A directory that another mount had moved meanwhile stayed dead in the kernel. | The later of that lookup and the name's last grant. Failed lookups are recorded too, or a rename onto a vacated name gives `ESTALE`. |
+
+`pathWalks` needed a step for an entry without a LOOKUP. `formerParents` is consumed by the next GETATTR of any directory, and `hasAppenders` concerns only files, so neither changed. The mount's own calls get the root's GETATTR without a check, so `attemptMove` makes it, and the mount's own rename of a file refuses a source that it has not looked up.
+
+No callback from the lease cache is needed: each GETATTR compares at most 16 grants with the leases, which also covers this mount's own commits under other nodes.
+
+Each of five protections was removed in turn (the check in GETATTR, the owner, the wait before a rename, the victim, failed lookups), and a test in `entrygrant_test.go` failed each time.
+
+## Costs
+
+After a change of a cached entry, the calls through its parent wait for up to 30 ms, at most once per second. A caller that gets no processor between a reply and its use delays them as long. The timeout is 10 ms instead of the proposed 20, to shorten that wait. A directory needs 16 lookups without a local change in it, so `rm -r` and a temporary directory that is filled and renamed normally do not wait.
