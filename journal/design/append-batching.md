@@ -28,7 +28,7 @@ The last row's idle runs were a separate series, which alternated with 13.2, 18.
 
 I expected 33,000 from two commits in flight. Without the wait, the callers of one batch return just after the next has left, so every append waits for two commits. And eight concurrent commits already keep the logs syncing 70% of the time, so each waits for the sync in progress and then for its own.
 
-The wait ends when as many appends have arrived as the last batch had, or after 1 ms. That is also its cost to a caller if the others have stopped. Sharing halves the peak memory of a node under this load, from about 170 to 90 MiB.
+The wait ends when as many appends have arrived as the last batch had, after 1 ms without one, or once it has lasted as long as the commit. A fixed 1 ms gave batches of 10 to 13 of the 16 callers on a busy machine. In virtual time, eight callers that return over 2.1 ms needed 40 commits for 20 rounds with it, and need 21 now. Sharing halves the peak memory of a node under this load, from about 170 to 90 MiB.
 
 ## What remains
 

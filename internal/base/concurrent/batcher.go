@@ -122,6 +122,13 @@ func (b *Batcher[Key, Request, Response]) Withdraw(key Key, queued *Queued[Reque
 	}
 }
 
+// CountWaiting returns the number of requests that no batch has taken. The caller has a slot.
+func (b *Batcher[Key, Request, Response]) CountWaiting(key Key) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.queues[key].waiting)
+}
+
 // ExpectRequests returns a channel that is closed once requestCount more requests wait. The caller has the only slot.
 func (b *Batcher[Key, Request, Response]) ExpectRequests(key Key, requestCount int) <-chan struct{} {
 	b.mutex.Lock()

@@ -16,7 +16,7 @@ import (
 const (
 	// maxSharedAppendLength keeps a batch from being limited by its bytes. Longer appends commit in parallel.
 	maxSharedAppendLength = 4 << 10
-	// batchTimeout bounds the wait for the callers of the last batch to append again.
+	// batchTimeout without a new append ends the wait for the callers of the last batch.
 	batchTimeout = time.Millisecond
 )
 
@@ -69,6 +69,7 @@ func buildSharedChange(inode uint64, request WriteRequest, extent *wire.Extent) 
 func (s *Store) commitBatch(key appendKey, operations []*wire.Operation) {
 	ctx, cancel := context.WithTimeout(s.lifetime, s.kv.GetTimeout())
 	defer cancel()
+	startTime := time.Now()
 	requestID, err := s.kv.NewRequestID(ctx)
 	batch := s.appends.TakeBatch(key, func(taken *queuedAppend) { taken.requestID = requestID })
 	extent := &wire.Extent{}
@@ -95,10 +96,22 @@ func (s *Store) commitBatch(key appendKey, operations []*wire.Operation) {
 		}
 		queued.Complete(own, err)
 	}
-	// Without this wait the callers would form two batches, each of which waits for the other.
-	select {
-	case <-filled:
-	case <-time.After(batchTimeout):
+	s.waitForNextBatch(key, filled, time.Since(startTime))
+}
+
+// waitForNextBatch returns when filled is closed, when appends stop arriving, or about commitDuration later.
+// A caller that misses the next batch waits for two commits, so the callers would otherwise form two batches.
+func (s *Store) waitForNextBatch(key appendKey, filled <-chan struct{}, commitDuration time.Duration) {
+	for startTime := time.Now(); ; {
+		waitingCount := s.appends.CountWaiting(key)
+		select {
+		case <-filled:
+			return
+		case <-time.After(batchTimeout):
+		}
+		if s.appends.CountWaiting(key) <= waitingCount || time.Since(startTime) >= commitDuration {
+			return
+		}
 	}
 }
 

@@ -64,6 +64,26 @@ func TestWaitingAppendsShareOneExtent(t *testing.T) {
 	})
 }
 
+func TestAppendersThatReturnGraduallyStayInOneBatch(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		const appenderCount, roundCount = 8, 20
+		f.cluster.Network.SetLatency(time.Millisecond, 0)
+		var appenders sync.WaitGroup
+		for index := range appenderCount {
+			appenders.Go(func() {
+				for range roundCount {
+					time.Sleep(time.Duration(index) * 300 * time.Microsecond)
+					_, err := f.appendRecord(f.ctx, byte(index))
+					assert.NoError(t, err)
+				}
+			})
+		}
+		appenders.Wait()
+		_, extents := f.readExtentMap()
+		assert.Less(t, len(extents), roundCount*3/2)
+	})
+}
+
 func TestCanceledAppendNeverLandsAfterTheNextCall(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.blockCommits()
