@@ -4,10 +4,13 @@
 //
 // Raft orders keys and never waits for bytes. A writer proposes a key and, at the same time,
 // sends each member its part: a copy of the payload, or one fragment if the range has an
-// erasure code. A member acknowledges once it has applied the key and synced its part under
-// it (store.go). The write is done when wire.RangeDescriptor.HasWriteQuorum holds, so that
+// erasure code. A member acknowledges once it has applied the key and synced its part
+// (store.go). The write is done when wire.RangeDescriptor.HasWriteQuorum holds, so that
 //
 //	every majority of the range's voters holds enough to restore the payload.
+//
+// The application of the key needs no sync, because the member's log has its entry. A provisional
+// holder keeps the part after a crash, until the replica has applied its whole log (key_wait.go).
 //
 // # Backfill
 //

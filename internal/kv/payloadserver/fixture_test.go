@@ -44,6 +44,8 @@ type fixture struct {
 	payloads   []testPayload
 	// stallEnd, if set, blocks the payload files of node 1 until it is closed.
 	stallEnd atomic.Pointer[chan struct{}]
+	// dataSyncCount counts the calls of fdatasync by node 1.
+	dataSyncCount atomic.Int64
 }
 
 type testPayload struct {
@@ -93,6 +95,9 @@ func (f *fixture) configureNode(index int, config *node.Config) {
 	config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if end := f.stallEnd.Load(); index == 1 && end != nil && strings.HasSuffix(operation.Path, ".segment") {
 			<-*end
+		}
+		if index == 1 && operation.Kind == errorfs.OpFileSyncData {
+			f.dataSyncCount.Add(1)
 		}
 		return nil
 	}))

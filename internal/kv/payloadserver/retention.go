@@ -86,6 +86,10 @@ func (s *Server) offerRetentions(
 func (s *Server) reviewRetention(retention payload.Retention) (successor *wire.RangeDescriptor, err error) {
 	s.hasRetentions.Store(true)
 	if replica := s.host.FindReplica(retention.Group); replica != nil {
+		// A crash may have undone the application of the key, which only the log then has.
+		if hasKey, err := s.store.HasKey(retention.ID); !hasKey && !replica.HasAppliedWholeLog() {
+			return nil, err
+		}
 		// The view waits for an installation in progress, and fails while the replica lacks rows.
 		_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
 			if !descriptor.ContainsGroup(retention.Group) || len(descriptor.FormerReplicas) > 0 {

@@ -130,7 +130,7 @@ func (s *Server) adoptRetention(ctx context.Context, retired RetiredStore, reten
 		return err
 	}
 	defer data.Release()
-	if err := s.store.StageRetired(ctx, stored, data, func() {}); err != nil {
+	if err := s.store.StageRetired(ctx, stored, data); err != nil {
 		return err
 	}
 	if !s.store.Pin(stored) {

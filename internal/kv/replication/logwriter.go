@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -101,7 +102,10 @@ func (w *logWriter) publishCounter(value uint64) {
 
 // SyncWrites makes the engine's earlier writes durable and advances the write counter,
 // so that peers detect a disk that has lost them. It is for writes outside Raft.
-func (h *Host) SyncWrites() error {
+func (h *Host) SyncWrites() error { return h.PrepareSync()() }
+
+// PrepareSync returns SyncWrites for only the writes that precede this call. That needs no sync if another has begun meanwhile.
+func (h *Host) PrepareSync() (syncWrites func() error) {
 	w, incarnation := h.logWriter, h.history.first.Incarnation
 	w.incarnationMutex.Lock()
 	counter := &wire.WriteCounter{Incarnation: incarnation, Value: w.counterValue.Add(1)}
@@ -109,14 +113,16 @@ func (h *Host) SyncWrites() error {
 		return raftlog.WriteMessage(batch, encodeCounterKey(incarnationKeyPrefix, incarnation), counter)
 	})
 	w.incarnationMutex.Unlock()
-	if err == nil {
-		err = h.config.Engine.SyncTo(h.config.Engine.GetLogEnd())
-	}
+	logEnd := h.config.Engine.GetLogEnd()
+	return func() error { return h.completeSync(counter.Value, cmp.Or(err, h.config.Engine.SyncTo(logEnd))) }
+}
+
+func (h *Host) completeSync(counterValue uint64, err error) error {
 	if err != nil {
 		h.stop(fmt.Errorf("sync the log: %w", err))
 		return err
 	}
-	w.publishCounter(counter.Value)
+	h.logWriter.publishCounter(counterValue)
 	if h.ctx.Err() != nil {
 		return errHostNotRunning
 	}

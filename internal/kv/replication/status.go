@@ -38,6 +38,14 @@ func (h *Host) AvoidsLeadership() bool {
 	return h.avoidsLeadership.Load()
 }
 
+// HasAppliedWholeLog reports whether the rows have the effect of every entry in the log, and so
+// of every entry that was applied before a crash. It waits for the replica's current round.
+func (r *Replica) HasAppliedWholeLog() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.LacksRows() && r.appliedIndex >= r.log.GetLastIndex()
+}
+
 // GetStatus waits for the replica's current round, so a state machine must not call it.
 func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -27,6 +28,8 @@ const (
 type candidate struct {
 	sequenceNumber uint64
 	id             wire.PayloadID
+	// provisional is nil unless the record has a ProvisionalHolder.
+	provisional *Retention
 }
 
 // collector frees the payloads that have no holder, pin or staging timeout.
@@ -51,15 +54,25 @@ func (c *collector) collectPayloads(ctx context.Context) error {
 		s.evictExpiredEntries(isUnderPressure)
 	}
 	s.probeDrive()
-	for isFirstBatch := true; first <= last && ctx.Err() == nil; isFirstBatch = false {
+	advanceVersion := sync.OnceFunc(s.advanceVersion)
+	err := s.scanCandidates(first, last, func(candidates []candidate) error {
+		advanceVersion()
+		return cmp.Or(s.collectCandidates(candidates), ctx.Err())
+	})
+	if errors.Is(err, ctx.Err()) {
+		return nil
+	}
+	return err
+}
+
+// scanCandidates visits the sequence numbers in [first, last] in batches, until visit returns an error.
+func (s *Store) scanCandidates(first, last uint64, visit func([]candidate) error) error {
+	for first <= last {
 		candidates, err := s.readCandidates(first, last)
 		if err != nil || len(candidates) == 0 {
 			return err
 		}
-		if isFirstBatch {
-			s.advanceVersion()
-		}
-		if err := s.collectCandidates(candidates); err != nil {
+		if err := visit(candidates); err != nil {
 			return err
 		}
 		first = candidates[len(candidates)-1].sequenceNumber + 1
@@ -83,10 +96,11 @@ func (s *Store) readCandidates(first, last uint64) (candidates []candidate, err 
 	bounds := engine.Span{Start: encodeNumericKey(kindCandidate, first), End: encodeNumericKey(kindCandidate, last+1)}
 	var decodeErr error
 	err = scanRecords(s.engine, bounds, func(key, value []byte) bool {
-		if decodeErr = checkRecordLength(key, value, len(wire.PayloadID{})); decodeErr != nil {
+		var next candidate
+		if next, decodeErr = decodeCandidate(key, value); decodeErr != nil {
 			return false
 		}
-		candidates = append(candidates, candidate{sequenceNumber: decodeLastNumber(key), id: wire.PayloadID(value)})
+		candidates = append(candidates, next)
 		return len(candidates) < collectionBatchSize
 	})
 	return candidates, errors.Join(err, decodeErr)
@@ -102,7 +116,7 @@ func (s *Store) collectCandidates(candidates []candidate) error {
 	var readErr, buildErr error
 	for _, next := range candidates {
 		if !claims[next.id] {
-			location, isResolved, err := s.examineCandidate(next.id, claims, deletionDone)
+			location, isResolved, err := s.examineCandidate(next, claims, deletionDone)
 			if readErr = cmp.Or(readErr, err); err != nil || !isResolved {
 				continue
 			}
@@ -137,12 +151,14 @@ func (s *Store) collectCandidates(candidates []candidate) error {
 }
 
 // examineCandidate returns the location to delete, if any, and whether the
-// candidate is then obsolete. If it blocks the pins of id until deletionDone,
-// it stores isResolved in claims[id].
-func (s *Store) examineCandidate(id wire.PayloadID, claims map[wire.PayloadID]bool, deletionDone chan struct{}) (location *wire.PayloadLocation, isResolved bool, err error) {
+// candidate is then obsolete. If it blocks the pins of the payload until deletionDone,
+// it stores isResolved in claims.
+func (s *Store) examineCandidate(examined candidate, claims map[wire.PayloadID]bool, deletionDone chan struct{}) (location *wire.PayloadLocation, isResolved bool, err error) {
+	id := examined.id
 	// This check keeps the readers of live payloads from waiting for a claim.
-	if isHeld, err := hasHolder(s.engine, id); isHeld || err != nil {
-		return nil, isHeld, err
+	if hasKey, isHeld, err := readHolderKinds(s.engine, id); isHeld || err != nil {
+		// A retention may end before the key arrives, so it replaces no provisional holder.
+		return nil, hasKey || examined.provisional == nil, err
 	}
 	s.mutex.Lock()
 	if existing := s.entries[id]; existing != nil && existing.isProtected() {

@@ -31,6 +31,8 @@
 //     record. The collector examines only candidates, and a crash leaks nothing.
 //  4. The collector deletes a location after it sees no holder, and syncs the
 //     engine before the extent is reused or punched.
+//  5. The record of a ProvisionalHolder is deleted after its key is committed. A crash
+//     therefore keeps one of the two, and the key needs no sync.
 //
 // # Restores
 //

@@ -18,13 +18,13 @@ const (
 	kindLocation recordKind = 'l'
 	// kindHolder: payload ID, holder -> nothing.
 	kindHolder recordKind = 'h'
-	// kindCandidate: sequence number -> ID of a payload that may have no holder.
+	// kindCandidate: sequence number -> ID of a payload that may have no holder, and the group and generation of any ProvisionalHolder.
 	kindCandidate recordKind = 'c'
 	// kindExtent: segment ID, offset -> length of an allocated extent and, from disk format 3, the rest of an extentRecord.
 	kindExtent recordKind = 'e'
 	// kindSegment: segment ID -> counter of the bytes in its extent records.
 	kindSegment recordKind = 's'
-	// kindPending: payload ID -> wire.PayloadLocation to which the bytes are being written.
+	// kindPending: value of the future candidate record -> wire.PayloadLocation to which the bytes are being written.
 	kindPending recordKind = 'p'
 	// kindMissing: holder, payload ID -> nothing. It exists at least while the payload is absent or corrupt.
 	kindMissing recordKind = 'm'

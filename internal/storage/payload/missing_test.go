@@ -91,10 +91,12 @@ func TestPendingRecordRecoversOnlyCompleteWrite(t *testing.T) {
 	runStoreTest(t, func(t *testing.T, f *fixture) {
 		payload := generatePayload(1, 100_000)
 		var diskBeforeWrite *vfs.MemFS
-		require.NoError(t, f.StageAndNotify(t.Context(), payload.PayloadReference, payload.data, func() {
-			require.NoError(t, f.engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error { return f.AddReference(batch, payload.PayloadReference, []byte("a")) }))
+		require.NoError(t, f.StageProvisionally(t.Context(), payload.PayloadReference, payload.data, &ProvisionalHolder{OnRecorded: func() {
+			require.NoError(t, f.engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
+				return f.AddReference(batch, payload.PayloadReference, []byte(keyHolder))
+			}))
 			diskBeforeWrite = f.disk.CrashClone(vfs.CrashCloneCfg{})
-		}))
+		}}))
 		f.crashStore(vfs.CrashCloneCfg{})
 		f.stagePayload(generatePayload(2, 100_000))
 		advanceTime(2 * StagingTimeout)
@@ -104,7 +106,30 @@ func TestPendingRecordRecoversOnlyCompleteWrite(t *testing.T) {
 		f.closeStore()
 		f.openMemoryStore(diskBeforeWrite, 0)
 		f.requireAbsent(payload)
-		f.removeHolder(payload, "a")
+		f.removeHolder(payload, keyHolder)
 		f.requireEmpty()
 	})
+}
+
+const keyHolder = string(engine.TableReference) + "a"
+
+func TestCrashTurnsProvisionalHolderIntoRetention(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"in the pending record": 0, "in the candidate record": StagingTimeout / 2} {
+		t.Run(name, func(t *testing.T) {
+			runStoreTest(t, func(t *testing.T, f *fixture) {
+				payload := generatePayload(1, 100_000)
+				expected := Retention{Group: 7, Generation: 3, ID: payload.GetID()}
+				holder := &ProvisionalHolder{Group: expected.Group, Generation: expected.Generation, OnRecorded: func() { require.NoError(t, f.engine.Sync()) }}
+				require.NoError(t, f.StageProvisionally(t.Context(), payload.PayloadReference, payload.data, holder))
+				advanceTime(delay)
+				for range 2 {
+					f.crashStore(vfs.CrashCloneCfg{})
+					advanceTime(2 * StagingTimeout)
+					f.requireContent(payload)
+				}
+				require.NoError(t, f.engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error { return f.EndRetention(batch, expected) }))
+				f.requireEmpty()
+			})
+		})
+	}
 }

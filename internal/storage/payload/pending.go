@@ -8,8 +8,8 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
-func encodePendingKey(id wire.PayloadID) []byte {
-	return append(encodeNumericKey(kindPending), id[:]...)
+func encodePendingKey(candidateValue []byte) []byte {
+	return append(encodeNumericKey(kindPending), candidateValue...)
 }
 
 // resolvePendingWrites records the complete writes of the previous process, which may have been acknowledged, and forgets the others.
@@ -26,12 +26,15 @@ func (s *Store) resolvePendingWrites() (err error) {
 		batch := s.engine.NewBatch()
 		buildErr := batch.Delete(key)
 		if isComplete {
-			buildErr = errors.Join(buildErr, s.putLocation(batch, location), s.putCandidate(batch, location.Reference.GetID()))
+			buildErr = errors.Join(buildErr, s.putLocation(batch, location), s.putCandidate(batch, key[kindPrefixLength:]))
 		}
 		s.commitBatch(batch, buildErr)
 		return true
 	})
-	return errors.Join(err, scanErr)
+	if err = errors.Join(err, scanErr); err != nil {
+		return err
+	}
+	return s.retainProvisionalPayloads()
 }
 
 // syncIfComplete syncs because the bytes of a killed process may be only in the disk's cache.

@@ -146,7 +146,7 @@ func (s *Store) RemoveReference(batch *engine.Batch, reference *wire.PayloadRefe
 
 // RemoveHolder is RemoveReference for a caller that knows only the ID.
 func (s *Store) RemoveHolder(batch *engine.Batch, id wire.PayloadID, holder []byte) error {
-	return errors.Join(batch.Delete(encodeHolderKey(id, holder)), batch.Delete(encodeMissingKey(holder, id)), s.putCandidate(batch, id))
+	return errors.Join(batch.Delete(encodeHolderKey(id, holder)), batch.Delete(encodeMissingKey(holder, id)), s.putCandidate(batch, id[:]))
 }
 
 // RenewStaging restarts the StagingTimeout of a payload that still awaits its first reference.
@@ -169,6 +169,6 @@ func (s *Store) endStaging(id wire.PayloadID) {
 
 // putCandidate uses a new key each time, so that the collector cannot delete a
 // candidate that it has not examined.
-func (s *Store) putCandidate(batch *engine.Batch, id wire.PayloadID) error {
-	return batch.Set(encodeNumericKey(kindCandidate, s.lastSequenceNumber.Add(1)), id[:])
+func (s *Store) putCandidate(batch *engine.Batch, value []byte) error {
+	return batch.Set(encodeNumericKey(kindCandidate, s.lastSequenceNumber.Add(1)), value)
 }

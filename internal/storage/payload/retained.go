@@ -21,8 +21,12 @@ func (r Retention) encodeKey() []byte {
 
 // Retain records in batch that retention replaces holder.
 func (s *Store) Retain(batch *engine.Batch, holder []byte, retention Retention) error {
+	return errors.Join(putRetention(batch, retention), s.RemoveHolder(batch, retention.ID, holder))
+}
+
+func putRetention(batch *engine.Batch, retention Retention) error {
 	key := retention.encodeKey()
-	return errors.Join(batch.Set(key, nil), batch.Set(encodeHolderKey(retention.ID, key), nil), s.RemoveHolder(batch, retention.ID, holder))
+	return errors.Join(batch.Set(key, nil), batch.Set(encodeHolderKey(retention.ID, key), nil))
 }
 
 // EndRetention undoes Retain in batch.
@@ -44,11 +48,17 @@ func (s *Store) IsHeld(id wire.PayloadID) (bool, error) {
 
 // HasKey reports whether a payload has a holder in engine.TableReference.
 func (s *Store) HasKey(id wire.PayloadID) (hasKey bool, err error) {
-	err = scanHolders(s.engine, id, func(holder []byte) bool {
-		hasKey = engine.Table(holder[0]) == engine.TableReference
+	hasKey, _, err = readHolderKinds(s.engine, id)
+	return hasKey, err
+}
+
+// readHolderKinds combines HasKey and IsHeld.
+func readHolderKinds(reader engine.Reader, id wire.PayloadID) (hasKey, isHeld bool, err error) {
+	err = scanHolders(reader, id, func(holder []byte) bool {
+		hasKey, isHeld = engine.Table(holder[0]) == engine.TableReference, true
 		return !hasKey
 	})
-	return hasKey, err
+	return hasKey, isHeld, err
 }
 
 // ScanRetentions visits the retentions in group order, until visit returns an error.

@@ -9,11 +9,11 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// StageRetired is StageAndNotify for a part that only a retired store has. It may use half of the reserve, which is
+// StageRetired is Stage for a part that only a retired store has. It may use half of the reserve, which is
 // more than a backfill can take. That store frees the part afterwards, so a full disk cannot stop its transfer.
 // Like Backfill, it repairs a corrupt payload.
-func (s *Store) StageRetired(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, onRecorded func()) error {
-	return s.stagePayload(ctx, reference, data, admitReplicated, onRecorded)
+func (s *Store) StageRetired(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
+	return s.stagePayload(ctx, reference, data, admitReplicated, nil)
 }
 
 // CollectAndClose is Close, but first returns the space of every payload without a holder to the filesystem.

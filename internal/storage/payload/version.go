@@ -151,11 +151,7 @@ func (s *Store) writeVersionFile(version uint64) bool {
 }
 
 func (s *Store) verifyCandidates() error {
-	for first, last := uint64(1), s.lastSequenceNumber.Load(); first <= last; {
-		candidates, err := s.readCandidates(first, last)
-		if err != nil || len(candidates) == 0 {
-			return err
-		}
+	return s.scanCandidates(1, s.lastSequenceNumber.Load(), func(candidates []candidate) error {
 		var references []*wire.PayloadReference
 		for _, next := range candidates {
 			isHeld, err := hasHolder(s.engine, next.id)
@@ -169,12 +165,8 @@ func (s *Store) verifyCandidates() error {
 				references = append(references, reference)
 			}
 		}
-		if err := s.verifyPayloads(references); err != nil {
-			return err
-		}
-		first = candidates[len(candidates)-1].sequenceNumber + 1
-	}
-	return nil
+		return s.verifyPayloads(references)
+	})
 }
 
 // verifyPayloads reads each payload, which records a corrupt one as missing.

@@ -15,17 +15,11 @@ import (
 // and is idempotent. A payload without a holder is freed after
 // StagingTimeout, or by a restart. Its location is durable after the next sync of the engine.
 func (s *Store) Stage(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
-	return s.StageAndNotify(ctx, reference, data, func() {})
+	return s.stagePayload(ctx, reference, data, admitNew, nil)
 }
 
-// StageAndNotify is Stage, and may call onRecorded before it writes the bytes. If it then succeeds,
-// any sync of the engine that began after that call suffices, so the two syncs can overlap.
-func (s *Store) StageAndNotify(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, onRecorded func()) error {
-	return s.stagePayload(ctx, reference, data, admitNew, onRecorded)
-}
-
-func (s *Store) stagePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) error {
-	err := s.storeOrRepairPayload(ctx, reference, data, level, onRecorded)
+func (s *Store) stagePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, holder *ProvisionalHolder) error {
+	err := s.storeOrRepairPayload(ctx, reference, data, level, holder)
 	if errors.Is(err, ErrNoSpace) && s.config.OnRefusal != nil {
 		s.config.OnRefusal()
 	}
@@ -34,10 +28,10 @@ func (s *Store) stagePayload(ctx context.Context, reference *wire.PayloadReferen
 
 // Backfill stores or repairs a payload that has a holder. It borrows data, and may use a quarter of the reserve.
 func (s *Store) Backfill(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
-	return s.storeOrRepairPayload(ctx, reference, data, admitBackfill, func() {})
+	return s.storeOrRepairPayload(ctx, reference, data, admitBackfill, nil)
 }
 
-func (s *Store) storeOrRepairPayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) error {
+func (s *Store) storeOrRepairPayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, holder *ProvisionalHolder) error {
 	pinned, location, err := s.pinEntry(reference)
 	if err != nil {
 		return err
@@ -47,7 +41,7 @@ func (s *Store) storeOrRepairPayload(ctx context.Context, reference *wire.Payloa
 		return err
 	}
 	if !location.GetIsCorrupt() || level == admitNew {
-		return s.storePayload(ctx, pinned, reference, data, level, onRecorded)
+		return s.storePayload(ctx, pinned, reference, data, level, holder)
 	}
 	if err := s.repairPayload(location, data); err != nil {
 		return err
@@ -61,7 +55,7 @@ func (s *Store) storeOrRepairPayload(ctx context.Context, reference *wire.Payloa
 
 // storePayload writes verified data unless the payload is present. Only a new
 // payload gets a staging timeout: a backfilled one has a holder.
-func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) (err error) {
+func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire.PayloadReference, data *buffer.Buffer, level admission, holder *ProvisionalHolder) (err error) {
 	s.mutex.Lock()
 	for pinned.writeDone != nil {
 		writeDone := pinned.writeDone
@@ -78,7 +72,7 @@ func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire
 	s.mutex.Unlock()
 
 	if location == nil {
-		location, err = s.writePayload(ctx, reference, data, level, onRecorded)
+		location, err = s.writePayload(ctx, reference, data, level, holder)
 	} else {
 		err = checkIdentity(reference, location)
 	}
@@ -96,7 +90,7 @@ func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire
 
 // writePayload makes the bytes durable and then records them. If a crash
 // leaves only the pending record, the next Open decides by the checksums.
-func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) (*wire.PayloadLocation, error) {
+func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, holder *ProvisionalHolder) (*wire.PayloadLocation, error) {
 	length := alignUp(int64(reference.Length), buffer.Alignment)
 	var admittedBytes int64
 	defer func() { s.writingBytes.Add(-admittedBytes) }()
@@ -112,16 +106,19 @@ func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReferen
 		return nil, classifyWriteError(err)
 	}
 	location := &wire.PayloadLocation{Reference: reference.CloneVT(), SegmentId: segmentID, Offset: allocated.offset}
-	pendingKey, batch := encodePendingKey(reference.GetID()), s.engine.NewBatch()
+	candidateValue := encodeCandidateValue(reference.GetID(), holder)
+	pendingKey, batch := encodePendingKey(candidateValue), s.engine.NewBatch()
 	s.commitBatch(batch, batch.SetEncoded(pendingKey, location.SizeVT(), location.MarshalToSizedBufferVT))
-	onRecorded()
+	if holder != nil {
+		holder.OnRecorded()
+	}
 	batch = s.engine.NewBatch()
 	if err := s.writeExtent(location, data); err != nil {
 		s.commitBatch(batch, batch.Delete(pendingKey))
 		s.allocator.freeExtent(segmentID, allocated)
 		return nil, err
 	}
-	s.commitBatch(batch, errors.Join(batch.Delete(pendingKey), s.putLocation(batch, location), s.putCandidate(batch, reference.GetID())))
+	s.commitBatch(batch, errors.Join(batch.Delete(pendingKey), s.putLocation(batch, location), s.putCandidate(batch, candidateValue)))
 	s.allocator.confirmExtent(segmentID, allocated)
 	return location, nil
 }

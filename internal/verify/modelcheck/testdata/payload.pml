@@ -40,6 +40,8 @@ byte syncedIndex[VOTERS + 1], flags[VOTERS + 1];
 /* The learner has its report, and that report offers the bytes. */
 #define REPORTED 16
 #define OFFERED 32
+/* Its log has the key, and a provisional holder keeps the bytes until it has applied that log. */
+#define HELD 64
 #define HAS(node, flag) ((flags[node] & flag) != 0)
 #define SET(flag) flags[node] = flags[node] | (flag)
 #define CLEAR(flag) flags[node] = flags[node] & ~(flag)
@@ -107,13 +109,13 @@ inline stepNode() {
 	/* It backfills the bytes. The learner may get them from copies that were never acknowledged. */
 	:: (isWritten -> COUNT(0, STORED) >= DATA_FRAGMENTS : node == LEARNER) -> SET(STORED)
 	/* It frees bytes that have no key, or learns of its removal. */
-	:: !INCLUDES(appliedIndex, keyIndex) || endIndex != 0 && node == (isPromoted -> 0 : LEARNER) -> CLEAR(STORED)
+	:: !INCLUDES(appliedIndex, keyIndex) && !HAS(node, HELD) || endIndex != 0 && node == (isPromoted -> 0 : LEARNER) -> CLEAR(STORED)
 #ifdef WITHOUT_CHECK_AFTER_SYNC
 	:: !isWritten && GENERATION(appliedIndex) == GENERATION(routeIndex) -> SET(CHECKED)
 #endif
 	:: !isWritten && HAS_REPLICA && INCLUDES(appliedIndex, keyIndex) && HAS_GENERATION ->
-#ifndef WITHOUT_SYNC_OF_KEY
-		syncedIndex[node] = appliedIndex;
+#ifndef WITHOUT_PROVISIONAL_HOLDER
+		SET(HELD);
 #endif
 		SET(STORED | ACKNOWLEDGED)
 	:: (node != LEARNER && IS_MOVING(lastIndex) && keyIndex != 0 && !isLearnerCaughtUp && !HAS(node, REPORTED)
