@@ -11,10 +11,14 @@ import (
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
+
+// taskBlockCount is the number of blocks of each fragment that one goroutine encodes.
+const taskBlockCount = 4
 
 // encoders maps the data and the parity fragment count to a reedsolomon.Encoder.
 var encoders sync.Map
@@ -56,22 +60,35 @@ func Encode(data *buffer.Buffer, code *wire.ErasureCode) (*wire.PayloadReference
 			clear(padded[copy(padded, rest):])
 		}
 	}
+	var tasks errgroup.Group
+	for firstIndex := taskBlockCount; firstIndex < blockCount; firstIndex += taskBlockCount {
+		tasks.Go(func() error { return encodeBlocks(encoder, fragments, reference.BlockChecksums, firstIndex) })
+	}
+	if err := errors.Join(encodeBlocks(encoder, fragments, reference.BlockChecksums, 0), tasks.Wait()); err != nil {
+		ReleaseFragments(fragments)
+		return nil, nil, err
+	}
+	return reference, fragments, nil
+}
+
+// encodeBlocks computes the parity and the checksums for up to taskBlockCount blocks of each fragment, from firstIndex on.
+func encodeBlocks(encoder reedsolomon.Encoder, fragments []*buffer.Buffer, checksums []uint32, firstIndex int) error {
+	blockCount, length := len(checksums)/len(fragments), len(fragments[0].Bytes())
 	// One block of every fragment fits in the processor's cache, so the checksums read no memory.
 	blocks := make([][]byte, len(fragments))
-	for blockIndex := range blockCount {
+	for blockIndex := firstIndex; blockIndex < min(firstIndex+taskBlockCount, blockCount); blockIndex++ {
 		offset := blockIndex * wire.ChecksumBlockSize
 		for index, fragment := range fragments {
 			blocks[index] = fragment.Bytes()[offset:min(offset+wire.ChecksumBlockSize, length)]
 		}
 		if err := encoder.Encode(blocks); err != nil {
-			ReleaseFragments(fragments)
-			return nil, nil, err
+			return err
 		}
 		for index, block := range blocks {
-			reference.BlockChecksums[index*blockCount+blockIndex] = wire.ComputeChecksum(block)
+			checksums[index*blockCount+blockIndex] = wire.ComputeChecksum(block)
 		}
 	}
-	return reference, fragments, nil
+	return nil
 }
 
 // ReleaseFragments releases each of fragments. It accepts nil elements.
