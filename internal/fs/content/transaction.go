@@ -37,9 +37,11 @@ type Transaction struct {
 	intervalCount, maxIntervalCount int
 	// minSize is the highest size given to Extend since the last truncation, or 0.
 	minSize int64
-	// pending holds the latest bytes, which begin at pendingOffset and cross no piece boundary.
+	// pending holds the latest bytes, which begin at pendingOffset and cross no chunk boundary.
 	pending       []byte
 	pendingOffset int64
+	// run is the interval of the latest consecutive writes.
+	run Span
 	// effect is set by Commit.
 	effect Effect
 }
@@ -117,19 +119,32 @@ func (t *Transaction) WriteFrom(ctx context.Context, source io.ReaderAt, offset,
 	})
 }
 
+// extendRun records a write, and returns the alignment at which to stage it. A long run is staged
+// in whole chunks, which need a quarter of the keys and syncs. Any other write buffers at most a piece.
+func (t *Transaction) extendRun(offset, length int64) (alignment int64) {
+	if offset != t.run.EndOffset {
+		t.run.Offset = offset
+	}
+	if t.run.EndOffset = offset + length; offset-t.run.Offset >= schema.ChunkSize {
+		return schema.ChunkSize
+	}
+	return PieceSize
+}
+
 func (t *Transaction) addBytes(ctx context.Context, data []byte, offset int64) error {
+	alignment := t.extendRun(offset, int64(len(data)))
 	for len(data) > 0 {
-		if offset != t.pendingOffset+int64(len(t.pending)) || offset%PieceSize == 0 {
+		if offset != t.pendingOffset+int64(len(t.pending)) || offset%alignment == 0 {
 			if err := t.stagePending(ctx); err != nil {
 				return err
 			}
 			t.pendingOffset = offset
 		}
-		length := min(int64(len(data)), GetNextBoundary(offset, PieceSize)-offset)
-		if length < PieceSize {
+		length := min(int64(len(data)), GetNextBoundary(offset, alignment)-offset)
+		if length < alignment {
 			t.pending = append(t.pending, data[:length]...)
 		} else {
-			length = int64(len(data) - len(data)%PieceSize)
+			length = int64(len(data) - len(data)%int(alignment))
 			if err := t.stageBytes(ctx, data[:length], offset); err != nil {
 				return err
 			}
