@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -215,5 +216,20 @@ func TestRandomChangesLeaveEverySnapshotIntact(t *testing.T) {
 			verifyAndDelete(len(snapshots) - 1)
 		}
 		f.waitUntilSpaceReturns(0)
+	})
+}
+
+func TestCollectorWaitsForACreationThatHasChosenItsTimestamp(t *testing.T) {
+	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
+		file := f.createFile("file", stagedLength)
+		f.initializeCatalog()
+		address, expected := f.GetNodeName(f.WaitForLeader(file.GetInode())), file.expected
+		intercepted, wait := f.interceptCall(address, int64(slices.Index(attemptCalls, "persist")), 2*content.RetentionTime), f.startCreation("snapshot")
+		<-intercepted
+		file.writeAt(0, stagedLength)
+		snapshot, err := wait()
+		require.NoError(t, err)
+		f.waitForRetainedRecords(1)
+		f.requireContent(snapshot, file.GetInode(), expected)
 	})
 }
