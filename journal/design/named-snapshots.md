@@ -36,7 +36,7 @@ In virtual time, with 10,000 metadata ranges on 12 nodes, a round trip of 1.1 ms
 ## Traps that the design did not list
 
 - `node recover` writes a salvaged chunk key again, with a timestamp above its commit. The collector would have freed it under a snapshot. A key without a request ID now counts as older than every snapshot.
-- The client doubled the writes before its next delegation after every revocation, and never lowered that in a stream that only snapshots interrupt. Ten snapshots would have left it at 4,096.
+- The client doubles the writes before its next delegation after every revocation, and does not lower that in a stream that only snapshots interrupt. Ten snapshots leave it at 4,096. This is open: a revoked delegation with enough records should count as profitable (`fs/delegation/checkpoint.go`).
 
 ## Planted bugs
 

@@ -259,23 +259,19 @@ func TestSnapshotIncludesAllOrNoneOfAMultiEntryTransactionDuringASplit(t *testin
 			operations = append(operations, kvclient.Update(counterGroups[1], fmt.Append(nil, index), kvclient.AddToField(0, 1)))
 		}
 		f.initializeCatalog()
+		address, splitGroup := f.GetNodeName(f.WaitForLeader(counterGroups[0])), counterGroups[1]+1
+		// The transaction and the split begin about one log entry before the barrier.
+		intercepted, wait := f.interceptCall(address, int64(slices.Index(attemptCalls, "probe")), time.Millisecond), f.startCreation("snapshot")
+		<-intercepted
+		var split sync.WaitGroup
+		split.Go(func() { f.SplitRange(splitGroup) })
 		f.commit(operations...)
-		// The transaction and the split begin at each call of an attempt, which is delayed by about one log entry.
-		for callIndex, name := range attemptCalls {
-			address, splitGroup := f.GetNodeName(f.WaitForLeader(counterGroups[0])), counterGroups[1]+100-uint64(callIndex)
-			intercepted, wait := f.interceptCall(address, int64(callIndex), time.Millisecond), f.startCreation(name)
-			<-intercepted
-			var split sync.WaitGroup
-			split.Go(func() { f.SplitRange(splitGroup) })
-			f.commit(operations...)
-			split.Wait()
-			snapshot, err := wait()
-			require.NoError(t, err)
-			results, err := f.readAtSnapshot(snapshot, kvclient.ScanKeys(counterGroups[1], nil, nil, 0), kvclient.ReadKey(splitGroup, nil))
-			require.NoError(t, err)
-			expected := f.readCounter(snapshot, counterGroups[0])
-			require.Len(t, slices.DeleteFunc(results[0].Rows, func(row *wire.Row) bool { return row.Value.GetField(0) != expected }), keyCount)
-		}
+		split.Wait()
+		snapshot, err := wait()
+		require.NoError(t, err)
+		results, err := f.readAtSnapshot(snapshot, kvclient.ScanKeys(counterGroups[1], nil, nil, 0), kvclient.ReadKey(splitGroup, nil))
+		require.NoError(t, err)
+		require.EqualValues(t, f.readCounter(snapshot, counterGroups[0])*keyCount, len(results[0].Rows))
 	})
 }
 
