@@ -55,12 +55,14 @@ func (h *holder) run(ctx context.Context) {
 	if h.outcomeError == nil {
 		m.closeLog(&openLog{h.grant.Log, h.log})
 	}
-	h.dropRecords(math.MaxUint64)
+	h.dropRecords(math.MaxUint64, math.MaxUint64)
 	if nextLog != nil {
 		h.successor = h.stream.replaceHolder(nextLog, h.lockSessionID, committer.result)
 	}
 	m.holders.Delete(h)
-	m.holderCount.Add(-1)
+	if m.holderCount.Add(-1) == 0 {
+		m.recordPool.evictAll()
+	}
 	m.kv.RemoveHolder(h)
 	if nextLog == nil {
 		h.stream.removeHolder(err == nil && !committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
@@ -164,26 +166,29 @@ func (h *holder) checkpointRecords(ctx context.Context, committer *committer, re
 	}
 	h.manager.counters.checkpoints.Add(1)
 	h.manager.checkpointTime.Store(new(time.Now()))
-	h.log.Truncate(committer.sequence)
+	borrowedSequence := h.log.Truncate(committer.sequence)
 	// Only the ordinary path refuses a write for lack of space, or delays it for a compaction.
 	// This precedes the release of the budget, which the withheld space covers only once.
 	if committer.lacksSpace || !committer.result.Outcome.IsDelegated || content.HasBacklog(committer.result.Header) {
 		h.requestEnd(endByReturn)
 	}
 	h.raiseBufferLimit(committer.result.Outcome.BufferBytes)
-	h.dropRecords(committer.sequence)
+	h.dropRecords(committer.sequence, borrowedSequence)
 	h.correctCoveredBytes(committer.result.Header)
 	return nil
 }
 
-// dropRecords frees the records up to sequence.
-func (h *holder) dropRecords(sequence uint64) {
+// dropRecords frees the records up to sequence. The log may still read those up to borrowedSequence.
+func (h *holder) dropRecords(sequence, borrowedSequence uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var count int
 	var byteCount int64
 	for ; count < len(h.records) && h.records[count].Sequence <= sequence; count++ {
-		byteCount += getRecordBytes(h.records[count])
+		record := h.records[count]
+		if byteCount += getRecordBytes(record); record.Sequence > max(borrowedSequence, h.sharedSequence) {
+			h.manager.recordPool.recycleData(record.Data)
+		}
 	}
 	h.records = slices.Clone(h.records[count:]) // Readers may still use the old slice.
 	h.bufferedBytes -= byteCount

@@ -55,6 +55,8 @@ type holder struct {
 	// records holds the records after the last checkpoint. They are immutable.
 	records       []*wire.LogRecord
 	bufferedBytes int64
+	// sharedSequence is the last record that a reader has received. A reader may keep the data, so it is never recycled.
+	sharedSequence uint64
 	// bufferLimit is the most for which the replicas of the inode withhold space. It also limits the duration of a revocation.
 	bufferLimit int64
 	// last is the last record that was sent, and durable the last that is known to be durable.
@@ -114,7 +116,7 @@ func (h *holder) write(ctx context.Context, request content.WriteRequest) (int64
 	if err := h.reserveMemory(ctx, request.Length+wire.LogRecordOverheadBytes); err != nil {
 		return 0, err
 	}
-	record := &wire.LogRecord{Offset: request.Offset, Data: make([]byte, request.Length)}
+	record := &wire.LogRecord{Offset: request.Offset, Data: h.manager.recordPool.allocateData(int(request.Length))}
 	err := content.ReadWithinBudget(h.manager.budget, request.Data, record.Data, 0, func() {})
 	if err == nil {
 		record.Checksum = wire.ComputeChecksum(record.Data)
@@ -296,6 +298,7 @@ func (h *holder) GetVersion() wire.HeaderVersion {
 func (h *holder) WaitForRecords(ctx context.Context) (records []*wire.LogRecord, isHeld bool, err error) {
 	h.mutex.Lock()
 	records, last, isDurable, isEnding := h.records, h.last, h.last.Sequence == h.durable.Sequence, h.ending != notEnding
+	h.sharedSequence = last.Sequence
 	h.mutex.Unlock()
 	if isEnding {
 		return nil, false, h.waitForEnd(ctx)

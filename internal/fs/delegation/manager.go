@@ -43,7 +43,8 @@ type Manager struct {
 	store     *content.Store
 	logger    *slog.Logger
 
-	budget *semaphore.Weighted
+	recordPool recordPool
+	budget     *semaphore.Weighted
 	// bufferedBytes is the part of budget that holders have.
 	bufferedBytes, holderCount atomic.Int64
 	// holders has a key for each *holder that has not ended.

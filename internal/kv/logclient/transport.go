@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -116,6 +117,7 @@ func (c *logCall) addRecords(member *logMember) {
 		c.data, c.dataBytes, member.sentSequence = append(c.data, record.data), c.dataBytes+len(record.data), record.header.Sequence
 	}
 	member.writer.sentSequence = max(member.writer.sentSequence, member.sentSequence)
+	member.writer.borrowedSpans = append(member.writer.borrowedSpans, getSequenceSpan(request))
 	c.members, c.request.Appends = append(c.members, member), append(c.request.Appends, request)
 }
 
@@ -231,6 +233,8 @@ func (t *logTransport) finishCall(call *logCall, err error) {
 		node.logCount, node.avoidsLogs, node.reportTime = int(response.LogCount), response.AvoidsLogs, now
 	}
 	for index, member := range call.members {
+		spanIndex := slices.Index(member.writer.borrowedSpans, getSequenceSpan(call.request.Appends[index]))
+		member.writer.borrowedSpans = slices.Delete(member.writer.borrowedSpans, spanIndex, spanIndex+1)
 		var reply *wire.LogReply
 		if isAnswered {
 			reply, member.hasRecentRecord = response.Replies[index], true

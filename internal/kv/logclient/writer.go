@@ -23,6 +23,17 @@ type pendingRecord struct {
 	data   []byte
 }
 
+// sequenceSpan is an inclusive interval of records.
+type sequenceSpan struct{ firstSequence, lastSequence uint64 }
+
+// getSequenceSpan returns the zero value if request has no record.
+func getSequenceSpan(request *wire.LogAppend) sequenceSpan {
+	if len(request.Headers) == 0 {
+		return sequenceSpan{}
+	}
+	return sequenceSpan{request.Headers[0].Sequence, request.Headers[len(request.Headers)-1].Sequence}
+}
+
 // Writer sends the records of one log to its nodes. It is safe for concurrent use.
 type Writer struct {
 	transport *logTransport
@@ -36,6 +47,8 @@ type Writer struct {
 	truncatedSequence uint64
 	// sentSequence is the last record that has been sent to any member.
 	sentSequence uint64
+	// borrowedSpans holds the records of each unfinished call.
+	borrowedSpans []sequenceSpan
 	// quorumSequence is the last record that a quorum has synced with all earlier ones.
 	quorumSequence uint64
 	// changed, if not nil, is closed when quorumSequence or err changes.
@@ -176,12 +189,19 @@ func (w *Writer) canReachQuorumLocked(stallDuration time.Duration) bool {
 }
 
 // Truncate declares that a committed checkpoint covers the records up to sequence. The nodes learn it with the next record.
-func (w *Writer) Truncate(sequence uint64) {
+// The writer reads their data no more, except for the records up to borrowedSequence, which a call to a late node may yet copy.
+func (w *Writer) Truncate(sequence uint64) (borrowedSequence uint64) {
 	w.transport.mutex.Lock()
 	defer w.transport.mutex.Unlock()
 	w.truncatedSequence = max(w.truncatedSequence, min(sequence, w.lastSequence))
 	w.advanceLocked()
 	w.reviewSpareLocked()
+	for _, borrowed := range w.borrowedSpans {
+		if borrowed.firstSequence <= sequence {
+			borrowedSequence = max(borrowedSequence, borrowed.lastSequence)
+		}
+	}
+	return borrowedSequence
 }
 
 // Close sends nothing further, and fails the waits for unacknowledged records with ErrLogUnavailable.
