@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	_ "net/http/pprof" // registers its handlers with http.DefaultServeMux
@@ -25,6 +27,7 @@ const (
 	mutexProfileFraction = 100
 	blockProfileRate     = 100 * time.Microsecond
 	httpHeaderTimeout    = 10 * time.Second
+	minReadCacheBytes    = 16 << 20
 )
 
 // daemonOptions are common to the long-running commands, node and mount.
@@ -33,12 +36,14 @@ type daemonOptions struct {
 	logsJSON       bool
 	metricsAddress string
 	memoryTarget   int64
+	readCacheBytes int64
 	debugAddress   string
 	controlPath    string
 }
 
 func (o *daemonOptions) addFlags(flags *pflag.FlagSet, defaultMemoryTarget int64) {
 	addSizeFlagWithMinimum(flags, &o.memoryTarget, "memory-target", defaultMemoryTarget, minMemoryTarget, "memory above which garbage is collected more often; not a hard limit")
+	addSizeFlagWithMinimum(flags, &o.readCacheBytes, "read-cache-size", 0, minReadCacheBytes, "most memory for cached bytes of files (default: a quarter of the memory, while that is available)")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "log one JSON object per line, instead of key=value pairs")
 	flags.StringVar(&o.metricsAddress, "metrics-address", "", "`HOST:PORT` on which to serve Prometheus metrics at /metrics, without authentication")
@@ -46,6 +51,8 @@ func (o *daemonOptions) addFlags(flags *pflag.FlagSet, defaultMemoryTarget int64
 	flags.StringVar(&o.controlPath, localcluster.ControlFlag, "", "set by cluster start")
 	flags.Lookup(localcluster.ControlFlag).Hidden = true
 }
+
+func (o *daemonOptions) getMaxReadCacheBytes() int64 { return cmp.Or(o.readCacheBytes, math.MaxInt64) }
 
 // daemon is the environment of a node or mount process.
 type daemon struct {

@@ -60,7 +60,7 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
 	session, err := connection.Open(ctx, clientConfig, connection.Options{
-		Network: daemon.network, Logger: daemon.logger, UsesLeases: true, Name: mountPoint,
+		Network: daemon.network, Logger: daemon.logger, UsesLeases: true, Name: mountPoint, MaxReadCacheBytes: options.daemon.getMaxReadCacheBytes(),
 	})
 	if err != nil {
 		return err

@@ -126,6 +126,7 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 		return err
 	}
 	nodeConfig.Network, nodeConfig.Logger, nodeConfig.Version = daemon.network, daemon.logger, getVersion()
+	nodeConfig.MaxReadCacheBytes = options.daemon.getMaxReadCacheBytes()
 	nodeConfig.OnFatal = func(err error) {
 		daemon.logger.Error("stopping after a fatal error", "error", err)
 		os.Exit(exitFailure)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -17,9 +18,10 @@ type Config struct {
 	KV *kvclient.Client
 	// Logger may be nil.
 	Logger *slog.Logger
-	// CacheBytes and StagingBytes bound the memory for file bytes, as in content.Config.
-	CacheBytes   int64
-	StagingBytes int64
+	// CacheBytes, MaxReadCacheBytes and StagingBytes bound the memory for file bytes, as in content.Config.
+	CacheBytes        int64
+	MaxReadCacheBytes int64
+	StagingBytes      int64
 	// Relocation is that of content.Config.
 	Relocation content.Relocation
 }
@@ -53,7 +55,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 	fileSystem := &FileSystem{
 		transactor: newTransactor(config.KV),
 		content: content.New(content.Config{
-			KV: config.KV, CacheBytes: config.CacheBytes, StagingBytes: config.StagingBytes, Relocation: config.Relocation,
+			KV: config.KV, CacheBytes: config.CacheBytes, MaxReadCacheBytes: config.MaxReadCacheBytes, StagingBytes: config.StagingBytes, Relocation: config.Relocation,
 		}),
 		logger:         logger,
 		session:        clientSession,
@@ -97,6 +99,12 @@ func (f *FileSystem) GetDelegationCounts() delegation.Counts { return f.delegati
 // GetStagedBytes returns the bytes that this client has stored in chunks, by space.
 func (f *FileSystem) GetStagedBytes() content.StagedBytes {
 	return f.content.GetStagedBytes()
+}
+
+// WriteReadMetrics writes the metrics of the reads of chunks.
+func (f *FileSystem) WriteReadMetrics(w metrics.Writer) {
+	f.content.GetReadCacheStatistics().WriteMetrics(w)
+	w.WriteCounter("mount_fetched_bytes_total", "Bytes of chunks that the mount has fetched from nodes.", float64(f.content.GetFetchedBytes()))
 }
 
 // GetSpace returns the capacity and the free space of the cluster, in bytes of files.

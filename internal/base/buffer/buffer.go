@@ -22,6 +22,8 @@ type Buffer struct {
 	arenaOffset int
 	// parent owns data if the buffer is a slice.
 	parent *Buffer
+	// freeMemory is nil unless the buffer is from Wrap.
+	freeMemory func([]byte)
 }
 
 // Allocate returns a buffer of length bytes with one reference. Its content is arbitrary.
@@ -40,6 +42,11 @@ func AllocateOnHeap(length int) *Buffer {
 		buffer = &Buffer{data: alignSlice(make([]byte, capacity+Alignment), Alignment)[:capacity:capacity]}
 	}
 	return buffer.resetState(length)
+}
+
+// Wrap returns a buffer with one reference for memory, which must be aligned. Its last Release calls freeMemory.
+func Wrap(memory []byte, freeMemory func([]byte)) *Buffer {
+	return (&Buffer{data: memory, freeMemory: freeMemory}).resetState(len(memory))
 }
 
 func (b *Buffer) resetState(length int) *Buffer {
@@ -76,7 +83,7 @@ func (b *Buffer) Resize(length int) {
 }
 
 // Slice returns a buffer with one reference that shares [offset, offset+length) of b, and
-// retains b until its release. Both numbers must be multiples of Alignment.
+// retains b until its release. Direct I/O needs both numbers to be multiples of Alignment.
 func (b *Buffer) Slice(offset, length int) *Buffer {
 	slice := &Buffer{data: b.data[offset:][:length:length], parent: b.Retain()}
 	slice.referenceCount.Store(1)
@@ -107,6 +114,8 @@ func (b *Buffer) Release() {
 	switch referenceCount := b.referenceCount.Add(-1); {
 	case referenceCount == 0 && b.parent != nil:
 		b.parent.Release()
+	case referenceCount == 0 && b.freeMemory != nil:
+		b.freeMemory(b.data[:cap(b.data)])
 	case referenceCount == 0 && b.arena != nil:
 		b.arena.freeSlot(b.arenaOffset)
 	case referenceCount == 0:

@@ -32,6 +32,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// UsesLeases is kv.Config.UsesLeases.
 	UsesLeases bool
+	// MaxReadCacheBytes is that of fs.Config.
+	MaxReadCacheBytes int64
 	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
 	OmitsSession bool
 	// OutlastsOutage makes Open wait for a majority until its context ends, instead of for one timeout.
@@ -60,7 +62,7 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 		err = fs.WaitUntilFormatted(ctx, kvClient)
 	}
 	if err == nil && !options.OmitsSession {
-		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger})
+		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger, MaxReadCacheBytes: options.MaxReadCacheBytes})
 	}
 	if err != nil {
 		kvClient.Close()

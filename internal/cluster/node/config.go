@@ -50,6 +50,8 @@ type Config struct {
 	CapacityBytes int64
 	SegmentBytes  int64
 	SplitBytes    int64
+	// MaxReadCacheBytes is payloadserver.Config.MaxCacheBytes.
+	MaxReadCacheBytes int64
 
 	// RepairDelay is how long a node stays unreachable before its replicas are
 	// created elsewhere. Zero selects DefaultRepairDelay.

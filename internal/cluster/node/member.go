@@ -174,6 +174,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		Router:            m.router,
 		RevokeDelegation:  m.revoker.Revoke,
 		SplitBytes:        config.SplitBytes,
+		MaxReadCacheBytes: config.MaxReadCacheBytes,
 		FindPeerUsage:     m.directory.FindUsage,
 		FindReportedUsage: m.directory.FindReportedUsage,
 		HasLiveMajority:   m.directory.HasLiveMajority,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/bytecache"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -16,6 +17,10 @@ const (
 	abandonedEntryAge = 2 * time.Second
 	// entryOverheadBytes includes the alignment of a buffer on the heap.
 	entryOverheadBytes = buffer.Alignment + 512
+	// maxStreamedBytes limits the retained bytes that were read once. The first read of a reference file looks like any stream.
+	maxStreamedBytes = 4 << 30
+	// A read of up to maxRandomReadLength that was not prefetched counts as random, and so as likely to be repeated.
+	maxRandomReadLength = 256 << 10
 )
 
 // cache holds source bytes that were prefetched or read by small calls. They are immutable, so it is never invalidated.
@@ -23,8 +28,12 @@ const (
 // A prefetch may evict consumed entries, but not those that another reader is
 // about to read. When the cache is too small for its readers, their readahead
 // therefore shrinks, and no byte is fetched twice.
+//
+// All fetched bytes are also offered to retained, which is far larger but may evict them at any time.
+// Bytes that it has accepted have an entry here only until they are consumed.
 type cache struct {
 	capacityBytes int64
+	retained      *bytecache.Cache[cacheKey]
 
 	mutex     sync.Mutex
 	usedBytes int64
@@ -48,14 +57,19 @@ type cacheEntry struct {
 
 	// The cache's mutex guards the remaining fields. data is nil during the
 	// fetch and after removal.
-	data     *buffer.Buffer
-	lastUsed time.Time
-	queue    *list.List
-	element  *list.Element
+	data       *buffer.Buffer
+	isRetained bool
+	// isBackward means that the reader of the entry reads its first byte last.
+	isBackward bool
+	lastUsed   time.Time
+	queue      *list.List
+	element    *list.Element
 }
 
-func newCache(capacityBytes int64) *cache {
-	return &cache{capacityBytes: capacityBytes, entries: make(map[cacheKey][]*cacheEntry)}
+// newCache returns a cache whose retained field the caller must close.
+func newCache(capacityBytes, maxRetainedBytes int64) *cache {
+	retained := bytecache.New[cacheKey](bytecache.Config{MaxBytes: maxRetainedBytes, MaxStreamedBytes: maxStreamedBytes})
+	return &cache{capacityBytes: capacityBytes, retained: retained, entries: make(map[cacheKey][]*cacheEntry)}
 }
 
 func makeCacheKey(inode uint64, piece *wire.Extent) cacheKey {
@@ -69,25 +83,47 @@ func getChargedBytes(extent *wire.Extent) int64 {
 
 // reserveEntry adds an entry for the part of piece after its cached prefix,
 // which the caller must complete. The entry is nil if piece is wholly cached.
-func (c *cache) reserveEntry(inode uint64, piece *wire.Extent) (entry *cacheEntry, hasRoom bool) {
+func (c *cache) reserveEntry(inode uint64, piece *wire.Extent, isBackward bool) (entry *cacheEntry, hasRoom bool) {
 	key := makeCacheKey(inode, piece)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for cached := c.findEntry(key, piece.SourceOffset); cached != nil; cached = c.findEntry(key, piece.SourceOffset) {
-		c.moveEntry(cached, &c.unconsumed)
-		cachedLength := cached.extent.GetSourceEndOffset() - piece.SourceOffset
+	for {
+		cached, cachedLength := c.findPrefix(key, piece.SourceOffset)
+		if cached != nil {
+			cached.isBackward = isBackward
+			c.moveEntry(cached, &c.unconsumed)
+		}
 		if cachedLength >= piece.Length {
 			return nil, true
 		}
+		if cachedLength == 0 {
+			if entry = c.addEntry(key, piece, &c.unconsumed); entry != nil {
+				entry.isBackward = isBackward
+			}
+			return entry, entry != nil
+		}
 		piece = piece.Slice(piece.Offset+cachedLength, piece.GetEndOffset())
 	}
-	entry = c.addEntry(key, piece, &c.unconsumed)
-	return entry, entry != nil
 }
 
-// addConsumedEntry retains data, which a reader has fetched for itself, if there is room.
-func (c *cache) addConsumedEntry(inode uint64, piece *wire.Extent, data *buffer.Buffer) {
-	key := makeCacheKey(inode, piece)
+// findPrefix returns the length of an interval at sourceOffset that is cached or being fetched, or 0. entry is nil if only retained has it.
+func (c *cache) findPrefix(key cacheKey, sourceOffset int64) (entry *cacheEntry, length int64) {
+	if entry = c.findEntry(key, sourceOffset); entry != nil {
+		return entry, entry.extent.GetSourceEndOffset() - sourceOffset
+	}
+	return nil, c.retained.GetCachedLength(key, sourceOffset)
+}
+
+// addConsumedEntry keeps data, which a reader has fetched for itself, if there is room.
+func (c *cache) addConsumedEntry(file fetchedFile, piece *wire.Extent, data *buffer.Buffer) {
+	key := makeCacheKey(file.inode, piece)
+	if piece.Length > maxRandomReadLength {
+		c.retained.Add(key, piece.SourceOffset, data.Bytes(), file.streamClass)
+		return
+	}
+	if c.retained.Add(key, piece.SourceOffset, data.Bytes(), bytecache.Hot) {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.findEntry(key, piece.SourceOffset) != nil {
@@ -114,10 +150,11 @@ func (c *cache) addEntry(key cacheKey, piece *wire.Extent, queue *list.List) *ca
 }
 
 // completeEntry takes the reference to data, which is nil if the fetch failed.
-func (c *cache) completeEntry(entry *cacheEntry, data *buffer.Buffer) {
+func (c *cache) completeEntry(entry *cacheEntry, data *buffer.Buffer, class bytecache.Class) {
+	isRetained := c.retained.Add(entry.key, entry.extent.SourceOffset, data.Bytes(), class)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry.data = data; data == nil {
+	if entry.data, entry.isRetained = data, isRetained; data == nil {
 		c.removeEntry(entry)
 	}
 	close(entry.completed)
@@ -129,11 +166,11 @@ func (c *cache) hasPiece(inode uint64, piece *wire.Extent) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for sourceOffset := piece.SourceOffset; sourceOffset < piece.GetSourceEndOffset(); {
-		entry := c.findEntry(key, sourceOffset)
-		if entry == nil {
+		_, cachedLength := c.findPrefix(key, sourceOffset)
+		if cachedLength == 0 {
 			return false
 		}
-		sourceOffset = entry.extent.GetSourceEndOffset()
+		sourceOffset += cachedLength
 	}
 	return true
 }
@@ -144,21 +181,28 @@ func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent
 	key := makeCacheKey(inode, piece)
 	var copiedLength int64
 	for copiedLength < piece.Length {
-		sourceOffset := piece.SourceOffset + copiedLength
-		c.mutex.Lock()
-		entry := c.findEntry(key, sourceOffset)
-		c.mutex.Unlock()
-		if entry == nil || !entry.waitForFetch(ctx) {
-			break
-		}
-		data := c.useEntry(entry, piece.GetSourceEndOffset())
+		data, dataOffset := c.findBytes(ctx, key, piece.SourceOffset+copiedLength, piece.GetSourceEndOffset())
 		if data == nil {
 			break
 		}
-		copiedLength += int64(copies.Copy(destination[copiedLength:], data, int(sourceOffset-entry.extent.SourceOffset)))
+		copiedLength += int64(copies.Copy(destination[copiedLength:], data, dataOffset))
 		data.Release()
 	}
 	return copiedLength
+}
+
+// findBytes records a read of [sourceOffset, sourceEndOffset). It returns a reference
+// to a buffer that has the first of those bytes at dataOffset, or nil.
+func (c *cache) findBytes(ctx context.Context, key cacheKey, sourceOffset, sourceEndOffset int64) (_ *buffer.Buffer, dataOffset int) {
+	c.mutex.Lock()
+	entry := c.findEntry(key, sourceOffset)
+	c.mutex.Unlock()
+	if entry != nil && entry.waitForFetch(ctx) {
+		if data := c.useEntry(entry, sourceOffset, sourceEndOffset); data != nil {
+			return data, int(sourceOffset - entry.extent.SourceOffset)
+		}
+	}
+	return c.retained.Find(key, sourceOffset, sourceEndOffset-sourceOffset), 0
 }
 
 // waitForFetch reports false if ctx ends first. It does not use ctx for a
@@ -177,19 +221,26 @@ func (e *cacheEntry) waitForFetch(ctx context.Context) bool {
 	}
 }
 
-// useEntry records a read up to sourceEndOffset. It returns a reference to the
+// useEntry records a read of [sourceOffset, sourceEndOffset). It returns a reference to the
 // data of a completed entry, or nil if the entry was removed.
-func (c *cache) useEntry(entry *cacheEntry, sourceEndOffset int64) *buffer.Buffer {
+func (c *cache) useEntry(entry *cacheEntry, sourceOffset, sourceEndOffset int64) *buffer.Buffer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	data := entry.data.Retain()
+	isConsumed := sourceEndOffset >= entry.extent.GetSourceEndOffset()
+	if entry.isBackward {
+		isConsumed = sourceOffset <= entry.extent.SourceOffset
+	}
 	switch {
-	case entry.data == nil:
-	case sourceEndOffset >= entry.extent.GetSourceEndOffset():
+	case data == nil:
+	case isConsumed && entry.isRetained:
+		c.removeEntry(entry)
+	case isConsumed:
 		c.moveEntry(entry, &c.consumed)
 	default:
 		c.moveEntry(entry, entry.queue)
 	}
-	return entry.data.Retain()
+	return data
 }
 
 func (c *cache) findEntry(key cacheKey, sourceOffset int64) *cacheEntry {

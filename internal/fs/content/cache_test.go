@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/bytecache"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -17,18 +18,18 @@ func makePiece(sourceOffset, length int64) *wire.Extent {
 }
 
 func fillEntry(c *cache, piece *wire.Extent, fill byte) (hasRoom bool) {
-	entry, hasRoom := c.reserveEntry(1, piece)
+	entry, hasRoom := c.reserveEntry(1, piece, false)
 	if entry != nil {
 		data := buffer.Allocate(int(entry.extent.Length))
 		copy(data.Bytes(), bytes.Repeat([]byte{fill}, int(entry.extent.Length)))
-		c.completeEntry(entry, data)
+		c.completeEntry(entry, data, bytecache.Streamed)
 	}
 	return hasRoom
 }
 
 func TestCacheEvictsOnlyConsumedOrAbandonedEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCache(2 * PieceSize)
+		c := newCache(2*PieceSize, 0)
 		destination := make([]byte, PieceSize)
 		require.True(t, fillEntry(c, makePiece(0, PieceSize), 0))
 		require.True(t, fillEntry(c, makePiece(PieceSize, PieceSize), 0))
@@ -48,11 +49,11 @@ func TestCacheEvictsOnlyConsumedOrAbandonedEntries(t *testing.T) {
 
 func TestCacheCopiesAcrossEntriesUpToFailedFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCache(PieceSize)
+		c := newCache(PieceSize, 0)
 		fillEntry(c, makePiece(0, 3), 'a')
 		fillEntry(c, makePiece(0, 5), 'b')
-		failing, _ := c.reserveEntry(1, makePiece(0, 8))
-		time.AfterFunc(time.Second, func() { c.completeEntry(failing, nil) })
+		failing, _ := c.reserveEntry(1, makePiece(0, 8), false)
+		time.AfterFunc(time.Second, func() { c.completeEntry(failing, nil, bytecache.Streamed) })
 		destination := make([]byte, 7)
 		count := c.copyPrefix(t.Context(), 1, makePiece(1, 7), destination, nil)
 		require.Equal(t, "aabb", string(destination[:count]))
@@ -62,15 +63,15 @@ func TestCacheCopiesAcrossEntriesUpToFailedFetch(t *testing.T) {
 
 func TestCacheKeepsTheMostRecentlyReadSmallEntries(t *testing.T) {
 	const length = 4096
-	c := newCache(2 * getChargedBytes(makePiece(0, length)))
+	c := newCache(2*getChargedBytes(makePiece(0, length)), 0)
 	data := buffer.Allocate(length)
 	defer data.Release()
 	isCached := func(index int64) bool {
 		return c.copyPrefix(t.Context(), 1, makePiece(index*length, length), make([]byte, length), nil) == length
 	}
-	c.addConsumedEntry(1, makePiece(0, length), data)
-	c.addConsumedEntry(1, makePiece(length, length), data)
+	c.addConsumedEntry(fetchedFile{inode: 1}, makePiece(0, length), data)
+	c.addConsumedEntry(fetchedFile{inode: 1}, makePiece(length, length), data)
 	require.True(t, isCached(0))
-	c.addConsumedEntry(1, makePiece(2*length, length), data)
+	c.addConsumedEntry(fetchedFile{inode: 1}, makePiece(2*length, length), data)
 	require.Equal(t, []bool{true, false, true}, []bool{isCached(0), isCached(1), isCached(2)})
 }

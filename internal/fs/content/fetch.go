@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/bytecache"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -15,18 +17,33 @@ import (
 const (
 	// maxFetchesInFlight limits the parallel requests of one read.
 	maxFetchesInFlight = 16
-	// The bytes of a read of up to maxCachedReadLength stay in the cache, for skewed random reads.
-	maxCachedReadLength = 256 << 10
+	// A file that has changed within minReferenceAge is probably the output of a stage, which is read once.
+	// Caching it would take new memory, whose first use can cost a virtual machine more than the fetch.
+	minReferenceAge = time.Minute
 )
+
+// fetchedFile names a file, and the class in which the cache keeps the bytes of its long and prefetched reads.
+type fetchedFile struct {
+	inode       uint64
+	streamClass bytecache.Class
+}
+
+// classifyFile uses the local clock, whose error can only cost fetches or memory.
+func classifyFile(inode uint64, header *wire.Value) fetchedFile {
+	if time.Since(time.Unix(0, header.GetField(schema.StatFieldChangeTime))) < minReferenceAge {
+		return fetchedFile{inode, bytecache.SingleUse}
+	}
+	return fetchedFile{inode, bytecache.Streamed}
+}
 
 // ReadExtents fills destination with the bytes from offset on, as given by the
 // sorted extents of inode. Bytes outside every extent are zeros. It returns
 // kv.ErrBytesMissing if no replica has some source bytes.
 func (s *Store) ReadExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64) error {
-	return s.readExtents(ctx, inode, extents, destination, offset, nil)
+	return s.readExtents(ctx, fetchedFile{inode, bytecache.Streamed}, extents, destination, offset, nil)
 }
 
-func (s *Store) readExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64, copies *buffer.DeferredCopies) error {
+func (s *Store) readExtents(ctx context.Context, file fetchedFile, extents []*wire.Extent, destination []byte, offset int64, copies *buffer.DeferredCopies) error {
 	var pieces []*wire.Extent
 	endOffset, filledOffset := offset+int64(len(destination)), offset
 	for _, extent := range FindOverlapping(extents, offset, endOffset) {
@@ -44,10 +61,10 @@ func (s *Store) readExtents(ctx context.Context, inode uint64, extents []*wire.E
 	clear(destination[filledOffset-offset:])
 
 	// Only several fetches are worth the handovers to other goroutines.
-	needsFetch := func(piece *wire.Extent) bool { return !s.cache.hasPiece(inode, piece) }
+	needsFetch := func(piece *wire.Extent) bool { return !s.cache.hasPiece(file.inode, piece) }
 	if len(pieces) == 1 || !slices.ContainsFunc(pieces, needsFetch) {
 		for _, piece := range pieces {
-			if err := s.readPiece(ctx, inode, piece, destination[piece.Offset-offset:], copies); err != nil {
+			if err := s.readPiece(ctx, file, piece, destination[piece.Offset-offset:], copies); err != nil {
 				return err
 			}
 		}
@@ -56,14 +73,14 @@ func (s *Store) readExtents(ctx context.Context, inode uint64, extents []*wire.E
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxFetchesInFlight)
 	for _, piece := range pieces {
-		fetches.Go(func() error { return s.readPiece(ctx, inode, piece, destination[piece.Offset-offset:], copies) })
+		fetches.Go(func() error { return s.readPiece(ctx, file, piece, destination[piece.Offset-offset:], copies) })
 	}
 	return fetches.Wait()
 }
 
 // readPiece copies a source extent that crosses no piece boundary to the start of destination.
-func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent, destination []byte, copies *buffer.DeferredCopies) error {
-	cachedLength := s.cache.copyPrefix(ctx, inode, piece, destination[:piece.Length], copies)
+func (s *Store) readPiece(ctx context.Context, file fetchedFile, piece *wire.Extent, destination []byte, copies *buffer.DeferredCopies) error {
+	cachedLength := s.cache.copyPrefix(ctx, file.inode, piece, destination[:piece.Length], copies)
 	if cachedLength == piece.Length {
 		return nil
 	}
@@ -72,15 +89,13 @@ func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent,
 	if err != nil {
 		return err
 	}
-	data, err := s.fetchPiece(ctx, inode, missing)
+	data, err := s.fetchPiece(ctx, file.inode, missing)
 	defer memory.release(err == nil)
 	if err != nil {
 		return err
 	}
 	copies.Copy(destination[cachedLength:], data, 0)
-	if missing.Length <= maxCachedReadLength {
-		s.cache.addConsumedEntry(inode, missing, data)
-	}
+	s.cache.addConsumedEntry(file, missing, data)
 	data.Release()
 	return nil
 }
@@ -91,33 +106,6 @@ func (s *Store) fetchPiece(ctx context.Context, inode uint64, piece *wire.Extent
 	if err != nil {
 		return nil, fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", piece.Length, piece.Offset, inode, err)
 	}
+	s.fetchedBytes.Add(piece.Length)
 	return data, nil
-}
-
-// prefetchExtents starts to fetch the source bytes in [offset, endOffset) into
-// the cache. It returns the offset at which the cache had no more room, or endOffset.
-func (s *Store) prefetchExtents(inode uint64, extents []*wire.Extent, offset, endOffset int64) int64 {
-	for _, extent := range FindOverlapping(extents, offset, endOffset) {
-		if extent.SourceId == 0 {
-			continue
-		}
-		for piece := range SplitSource(extent.Slice(offset, endOffset), PieceSize) {
-			entry, hasRoom := s.cache.reserveEntry(inode, piece)
-			if !hasRoom {
-				return piece.Offset
-			}
-			if entry == nil {
-				continue
-			}
-			isStarted := s.tasks.StartTask(func() {
-				// A reader that finds no data fetches the bytes itself, and reports the error.
-				data, _ := s.fetchPiece(s.lifetime, inode, entry.extent)
-				s.cache.completeEntry(entry, data)
-			})
-			if !isStarted {
-				s.cache.completeEntry(entry, nil)
-			}
-		}
-	}
-	return endOffset
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/nereidfs/nereid/internal/base/bytecache"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -16,12 +17,11 @@ import (
 // SnapshotReader reads a file of a named snapshot. The snapshot retains the source bytes, so the
 // reader needs no View and no lease. It is safe for concurrent use, and holds no resources.
 type SnapshotReader struct {
-	store *Store
-	read  kvclient.ReadFunc
-	inode uint64
-	size  int64
-	// sequence only plans the readahead.
-	sequence Reader
+	store   *Store
+	read    kvclient.ReadFunc
+	inode   uint64
+	size    int64
+	planner readaheadPlanner
 }
 
 // NewSnapshotReader returns a reader of inode, which has size bytes in the snapshot of read.
@@ -31,10 +31,12 @@ func (s *Store) NewSnapshotReader(read kvclient.ReadFunc, inode uint64, size int
 
 // ReadAt returns a count below len(destination) only at the end of the file, which is no error.
 func (r *SnapshotReader) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
-	if readahead := r.sequence.planReadahead(offset, offset+int64(len(destination))); readahead != nil && offset >= 0 && readahead.Offset < r.size {
-		if err := r.startReadahead(ctx, readahead); err != nil {
+	if plan := r.planner.planReadahead(span{offset, offset + int64(len(destination))}); plan != nil && plan.buildScan().Offset < r.size {
+		results, err := r.read(ctx, BuildExtentRead(r.inode, plan.buildScan()))
+		if err != nil {
 			return 0, err
 		}
+		r.store.startReadahead(fetchedFile{r.inode, bytecache.Streamed}, &r.planner, plan, results[0])
 	}
 	return r.ReadWithoutReadahead(ctx, destination, offset)
 }
@@ -61,22 +63,6 @@ func (r *SnapshotReader) ReadWithoutReadahead(ctx context.Context, destination [
 		return 0, err
 	}
 	return len(destination), nil
-}
-
-func (r *SnapshotReader) startReadahead(ctx context.Context, scan *wire.ExtentScan) error {
-	results, err := r.read(ctx, BuildExtentRead(r.inode, scan))
-	if err != nil {
-		return err
-	}
-	extents := results[0].Extents
-	if results[0].IsTruncated {
-		scan.EndOffset = extents[len(extents)-1].GetEndOffset()
-	}
-	reachedOffset := r.store.prefetchExtents(r.inode, extents, scan.Offset, scan.EndOffset)
-	r.sequence.mutex.Lock()
-	defer r.sequence.mutex.Unlock()
-	r.sequence.prefetchedOffset = reachedOffset
-	return nil
 }
 
 // readExtents reports the deletion of the snapshot, if that explains missing bytes.

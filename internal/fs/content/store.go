@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"syscall"
 
+	"github.com/nereidfs/nereid/internal/base/bytecache"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/chunkclient"
@@ -57,6 +59,8 @@ type Config struct {
 	StagingBytes int64
 	// CacheBytes limits the cache of prefetched bytes and small reads. 0 selects 48 MiB.
 	CacheBytes int64
+	// MaxReadCacheBytes limits a further cache of the bytes that were read, which follows the available memory. 0 disables it.
+	MaxReadCacheBytes int64
 	// RequiresCode makes staging fail with chunkclient.ErrNotCoded instead of falling back to the replicated space.
 	RequiresCode bool
 	// IsBackground makes the staged chunks yield to those of clients at each node.
@@ -73,6 +77,7 @@ type Store struct {
 	fetchBudget      *budget
 	checkpointBudget *budget
 	cache            *cache
+	fetchedBytes     atomic.Int64
 	appends          appendBatcher
 	requiresCode     bool
 	placer           *stripePlacer
@@ -101,7 +106,7 @@ func New(config Config) *Store {
 		inlineBudget:     newBudget(config.KV, inlineBytes),
 		fetchBudget:      newBudget(config.KV, fetchBytes),
 		checkpointBudget: newBudget(config.KV, checkpointBytes),
-		cache:            newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
+		cache:            newCache(cmp.Or(config.CacheBytes, defaultCacheBytes), config.MaxReadCacheBytes),
 	}
 	store.tasks, store.lifetime = concurrent.NewGroup()
 	return store
@@ -114,7 +119,16 @@ func (s *Store) GetChunkClient() *chunkclient.Client { return s.chunks }
 func (s *Store) Close() {
 	s.tasks.Cancel()
 	s.tasks.Wait()
+	s.cache.retained.Close()
 }
+
+// GetReadCacheStatistics describes the cache of Config.MaxReadCacheBytes.
+func (s *Store) GetReadCacheStatistics() bytecache.Statistics {
+	return s.cache.retained.GetStatistics()
+}
+
+// GetFetchedBytes returns the bytes of chunks that the store has received.
+func (s *Store) GetFetchedBytes() int64 { return s.fetchedBytes.Load() }
 
 // newRandomID returns a non-zero ID. The runtime seeds the generator from the operating system.
 func newRandomID() uint64 {

@@ -45,13 +45,13 @@ func (s *snapshot) hasSameBytes(other *snapshot) bool {
 		s.header.GetField(wire.ExtentFieldLength) == other.header.GetField(wire.ExtentFieldLength)
 }
 
-// readSnapshot reads the span. If readahead is not nil, it also returns that scan's result.
-func (v *View) readSnapshot(ctx context.Context, readahead *wire.ExtentScan) (_ *snapshot, upcoming *wire.ReadResult, _ error) {
+// readSnapshot reads the span. If readahead is not nil, it also returns the result of its scan.
+func (v *View) readSnapshot(ctx context.Context, readahead *readaheadPlan) (_ *snapshot, upcoming *wire.ReadResult, _ error) {
 	startTime := time.Now()
 	scan := &wire.ExtentScan{Offset: v.offset, EndOffset: v.endOffset}
 	reads := []*wire.Read{BuildExtentRead(v.inode, scan)}
 	if readahead != nil {
-		reads = append(reads, BuildExtentRead(v.inode, readahead))
+		reads = append(reads, BuildExtentRead(v.inode, readahead.buildScan()))
 	}
 	results, err := v.store.kv.ReadCached(ctx, reads...)
 	if err != nil {
@@ -136,7 +136,7 @@ func (v *View) ReadDeferred(ctx context.Context, destination []byte, offset int6
 		if offset+length < endOffset {
 			v.prefetchSpan(state, offset+length)
 		}
-		err := v.store.readExtents(ctx, v.inode, state.extents, destination[:length], offset, copies)
+		err := v.store.readExtents(ctx, classifyFile(v.inode, state.header), state.extents, destination[:length], offset, copies)
 		switch {
 		case errors.Is(err, kvclient.ErrBytesMissing):
 			if err := v.replaceSnapshot(ctx, state, err); err != nil {
@@ -155,7 +155,7 @@ func (v *View) prefetchSpan(state *snapshot, offset int64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	endOffset := min(v.endOffset, GetNextBoundary(offset+maxReadaheadBytes-1, PieceSize))
-	v.prefetchedOffset = v.store.prefetchExtents(v.inode, state.extents, max(offset, v.prefetchedOffset), endOffset)
+	v.prefetchedOffset = v.store.prefetchExtents(classifyFile(v.inode, state.header), state.extents, span{max(offset, v.prefetchedOffset), endOffset}, false)
 }
 
 // markDelivered reports false if state was replaced, and its bytes must be discarded.

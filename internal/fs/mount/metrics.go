@@ -6,6 +6,7 @@ import "github.com/nereidfs/nereid/internal/base/metrics"
 func (m *Mount) WriteMetrics(w metrics.Writer) {
 	m.server.connection.WriteMetrics(w)
 	m.server.fileSystem.GetDelegationCounts().WriteMetrics(w)
+	m.server.fileSystem.WriteReadMetrics(w)
 	staged := m.server.fileSystem.GetStagedBytes()
 	const stagedHelp = "Bytes that the mount has stored in chunks."
 	w.WriteCounter("mount_staged_bytes_total", stagedHelp, float64(staged.Coded), "space", "coded")

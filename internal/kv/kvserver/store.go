@@ -43,6 +43,8 @@ type Config struct {
 	RevokeDelegation RevokeFunc
 	// SplitBytes is the size at which a range splits. 0 selects DefaultSplitBytes.
 	SplitBytes int64
+	// MaxReadCacheBytes is payloadserver.Config.MaxCacheBytes.
+	MaxReadCacheBytes int64
 	// FindPeerUsage returns the space of another node, if that is live. A result with at most requiredBytes for rows is current.
 	FindPeerUsage func(ctx context.Context, nodeID, requiredBytes uint64) (usage payload.Usage, isKnown bool)
 	// FindReportedUsage returns the space that a live node last reported. It does not block.
@@ -116,6 +118,7 @@ func Open(config Config) (*Store, error) {
 		NodeID:         s.nodeID,
 		Engine:         s.engine,
 		Store:          s.payloads,
+		MaxCacheBytes:  config.MaxReadCacheBytes,
 		Client:         config.Replication.Client,
 		ResolveAddress: config.Replication.ResolveAddress,
 		Routes:         config.Routes,

@@ -1,80 +1,49 @@
 package payloadserver
 
 import (
-	"sync"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"cmp"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/bytecache"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
-	maxCachedBytes = 64 << 20
-	// maxCacheEntryCount includes the intervals that were read only once, which hold no bytes.
-	maxCacheEntryCount = 16 << 10
+	// minCachedBytes is the size of the cache when no memory is available.
+	minCachedBytes = 64 << 20
+	// maxRandomReadLength is the longest read that is cached at once.
+	maxRandomReadLength = wire.ChecksumBlockSize
 )
 
-type cacheKey struct {
-	id             wire.PayloadID
-	offset, length int
-}
-
-// fragmentCache keeps the intervals of fragments that are read repeatedly, because each coded byte has
-// one source, and the store bypasses the page cache. A file that is read once displaces few bytes and adds none.
+// fragmentCache keeps the intervals of fragments that are read at random or repeatedly, because
+// each coded byte has one source, and the store bypasses the page cache.
 type fragmentCache struct {
-	mutex       sync.Mutex
-	entries     *simplelru.LRU[cacheKey, *buffer.Buffer]
-	cachedBytes int
+	*bytecache.Cache[wire.PayloadID]
 }
 
-func newFragmentCache() *fragmentCache {
-	c := &fragmentCache{}
-	// The only error is a size that is not positive.
-	c.entries, _ = simplelru.NewLRU(maxCacheEntryCount, func(_ cacheKey, data *buffer.Buffer) {
-		c.cachedBytes -= cap(data.Bytes())
-		data.Release()
-	})
-	return c
+// newFragmentCache takes Config.MaxCacheBytes.
+func newFragmentCache(maxBytes int64) fragmentCache {
+	return fragmentCache{bytecache.New[wire.PayloadID](bytecache.Config{MinBytes: minCachedBytes, MaxBytes: cmp.Or(maxBytes, minCachedBytes)})}
 }
 
-// readThrough returns the bytes of key, from read if they are not cached. The caller must not modify them.
-func (c *fragmentCache) readThrough(key cacheKey, read func() (*buffer.Buffer, error)) (*buffer.Buffer, error) {
-	c.mutex.Lock()
-	data, wasRead := c.entries.Get(key)
-	if data.Retain(); !wasRead {
-		c.entries.Add(key, nil)
+// readThrough returns [offset, offset+length) of part, from read if that is not cached. The caller must not modify the bytes.
+func (c fragmentCache) readThrough(part *wire.PayloadReference, offset, length int, read func(offset, length int) (*buffer.Buffer, error)) (*buffer.Buffer, error) {
+	cached := c.Find(part.GetID(), int64(offset), int64(length))
+	if len(cached.Bytes()) == length {
+		return cached, nil
 	}
-	c.mutex.Unlock()
-	if data != nil {
-		return data, nil
+	cached.Release()
+	class, readOffset, readEndOffset := bytecache.SingleUse, offset, offset+length
+	if length <= maxRandomReadLength {
+		// The store reads and verifies whole blocks anyway.
+		const blockSize = wire.ChecksumBlockSize
+		class, readOffset, readEndOffset = bytecache.Hot, offset/blockSize*blockSize, min((readEndOffset+blockSize-1)/blockSize*blockSize, int(part.Length))
 	}
-	data, err := read()
-	if err == nil && wasRead {
-		c.addBytes(key, data)
+	data, err := read(readOffset, readEndOffset-readOffset)
+	if err != nil {
+		return nil, err
 	}
-	return data, err
-}
-
-func (c *fragmentCache) addBytes(key cacheKey, data *buffer.Buffer) {
-	kept := data
-	if cap(data.Bytes()) > buffer.GetCapacity(key.length) {
-		kept = buffer.Allocate(key.length)
-		copy(kept.Bytes(), data.Bytes())
-	} else {
-		kept.Retain()
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.entries.Remove(key)
-	c.entries.Add(key, kept)
-	for c.cachedBytes += cap(kept.Bytes()); c.cachedBytes > maxCachedBytes; {
-		c.entries.RemoveOldest()
-	}
-}
-
-func (c *fragmentCache) dropEntries() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.entries.Purge()
+	defer data.Release()
+	c.Add(part.GetID(), int64(readOffset), data.Bytes(), class)
+	return data.Slice(offset-readOffset, length), nil
 }

@@ -18,11 +18,11 @@ func (s *Server) ReadSlice(ctx context.Context, descriptor *wire.RangeDescriptor
 	if offset < 0 || offset+int(slice.Length) > int(part.Length) {
 		return nil, payload.ErrNotFound
 	}
-	read := func() (*buffer.Buffer, error) { return s.readPart(ctx, part, offset, int(slice.Length)) }
+	read := func(offset, length int) (*buffer.Buffer, error) { return s.readPart(ctx, part, offset, length) }
 	if slice.Reference.Code == nil {
-		return read()
+		return read(offset, int(slice.Length))
 	}
-	return s.cache.readThrough(cacheKey{part.GetID(), offset, int(slice.Length)}, read)
+	return s.cache.readThrough(part, offset, int(slice.Length), read)
 }
 
 func (s *Server) handleFetch(ctx context.Context, request *wire.FetchPayloadRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {

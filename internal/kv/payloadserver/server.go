@@ -37,6 +37,8 @@ type Config struct {
 	ResolveAddress func(nodeID uint64) (string, bool)
 	Routes         RouteDirectory
 	Logger         *slog.Logger
+	// MaxCacheBytes limits the cache of fragments, which follows the available memory above 64 MiB. 0 selects 64 MiB.
+	MaxCacheBytes int64
 }
 
 // Server is the payload layer of one node.
@@ -50,7 +52,7 @@ type Server struct {
 
 	arrivals arrivalTable
 	credits  *flowcontrol.Receiver
-	cache    *fragmentCache
+	cache    fragmentCache
 	backlogs backlogTable
 	// passSlots has maxPassCount units.
 	passSlots *semaphore.Weighted
@@ -66,7 +68,7 @@ var errNotServing = errors.New("node is stopping, or its peers have not yet conf
 
 // New returns a server that can observe rows. It serves after Start.
 func New(config Config) *Server {
-	s := &Server{config: config, store: config.Store, cache: newFragmentCache(), passSlots: semaphore.NewWeighted(maxPassCount)}
+	s := &Server{config: config, store: config.Store, cache: newFragmentCache(config.MaxCacheBytes), passSlots: semaphore.NewWeighted(maxPassCount)}
 	s.arrivals.waiters, s.arrivals.deadlines = map[wire.PayloadID][]chan struct{}{}, map[wire.PayloadID]time.Time{}
 	s.credits = flowcontrol.NewReceiver(s.arrivals.expectPart)
 	s.backlogs.entries = map[*replication.Replica]*backlog{}
@@ -109,7 +111,7 @@ func (s *Server) startWhenConfirmed(run func(context.Context)) {
 func (s *Server) Close() {
 	s.tasks.Cancel()
 	s.tasks.Wait()
-	s.cache.dropEntries()
+	s.cache.Close()
 }
 
 // waitUntilServing refuses a request for an earlier node at this address. It keeps a disk that may be old from answering.
@@ -157,6 +159,7 @@ func (s *Server) GetReceivedBytes() int64 { return s.writerBytes.Load() + s.back
 func (s *Server) WriteMetrics(w metrics.Writer) {
 	s.store.WriteMetrics(w)
 	s.credits.WriteMetrics(w)
+	s.cache.GetStatistics().WriteMetrics(w)
 	var missingCount, lostCount int64
 	for _, backlog := range s.GetBacklog() {
 		missingCount, lostCount = missingCount+backlog.MissingCount, lostCount+backlog.LostCount

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/memorylimit"
 )
 
 const (
@@ -47,7 +48,7 @@ var countMemoryPages = sync.OnceValue(func() int64 {
 })
 
 func computeMaxCopyCount() int64 {
-	return min(countMemoryPages(), int64(readMemoryLimit(os.DirFS("/"))/uint64(pageLength))) / copyMemoryDivisor
+	return memorylimit.ReadTotalBytes(os.DirFS("/")) / pageLength / copyMemoryDivisor
 }
 
 // CountPageCopies returns the number of page copies of all files that are in memory.
