@@ -97,16 +97,31 @@ func TestExtensionEndsWithTheOverload(t *testing.T) {
 	})
 }
 
+// raiseLatency raises the latency of addSlowCache to maxDelay, in steps that cause no election.
+func raiseLatency(cluster *testCluster, maxDelay time.Duration) {
+	for delay := 400 * time.Millisecond; delay <= maxDelay; delay += 100 * time.Millisecond {
+		cluster.Network.SetLatency(delay, 0)
+		time.Sleep(5 * time.Second)
+	}
+	time.Sleep(20 * time.Second)
+}
+
+// A heartbeat takes longer than it protects the registration, so only the keepalives protect it.
+func TestSubscriberWithOnlyLateHeartbeatsBlocksNoWriter(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file := cluster.openClient().openFile("file")
+		cache := addSlowCache(cluster, cluster.openClient())
+		raiseLatency(cluster, 1100*time.Millisecond)
+		appendAndCheck(t, file, cache)
+	})
+}
+
+// Even a keepalive takes longer than it protects the registration.
 func TestSubscriberWithOnlyLateGrantsBlocksNoWriter(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		file := cluster.openClient().openFile("file")
 		cache := addSlowCache(cluster, cluster.openClient())
-		// The delay rises in steps that cause no election. At the end, even a keepalive takes longer than it protects the registration.
-		for delay := 400 * time.Millisecond; delay <= 2200*time.Millisecond; delay += 100 * time.Millisecond {
-			cluster.Network.SetLatency(delay, 0)
-			time.Sleep(5 * time.Second)
-		}
-		time.Sleep(20 * time.Second)
+		raiseLatency(cluster, 2200*time.Millisecond)
 		require.True(t, cache.set.HasExpired())
 		appendAndCheck(t, file, cache)
 	})

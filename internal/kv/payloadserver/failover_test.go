@@ -66,15 +66,29 @@ func TestFailureOfASaturatedMemberStallsNoWrite(t *testing.T) {
 	}
 }
 
+// delayMember returns the index of a follower, once the fixture's client has measured its round trip of 1.2 s.
+func (f *fixture) delayMember() (slowIndex int) {
+	slowIndex = (f.WaitForLeader(f.group) + 1) % f.voterCount
+	require.NoError(f.t, f.attemptChunk(f.client))
+	f.Network.SetAddedLatency(f.GetNodeName(slowIndex), 600*time.Millisecond)
+	f.WaitUntil("the client has measured the delay", func() bool {
+		return f.writeChunk(f.client, 1<<20) == nil && kvclient.NewRouter(f.client.KV).RPC.GetDelay(f.GetNodeName(slowIndex)) > time.Second
+	})
+	return slowIndex
+}
+
+func TestSlowMemberIsGivenUpOnlyAsAnOutlier(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		f.delayMember()
+		if err := f.attemptChunk(f.client); err != nil {
+			require.ErrorContains(t, err, "is far slower than the other members")
+		}
+	})
+}
+
 func TestFailureOfASlowMemberStallsNoWrite(t *testing.T) {
 	runCoded(t, func(t *testing.T, f *fixture) {
-		client, slowIndex := f.client, (f.WaitForLeader(f.group)+1)%f.voterCount
-		require.NoError(t, f.attemptChunk(client))
-		f.Network.SetAddedLatency(f.GetNodeName(slowIndex), 600*time.Millisecond)
-		f.WaitUntil("the client has measured the delay", func() bool {
-			return f.writeChunk(client, 1<<20) == nil && kvclient.NewRouter(client.KV).RPC.GetDelay(f.GetNodeName(slowIndex)) > time.Second
-		})
-
+		client, slowIndex := f.client, f.delayMember()
 		f.IsolateNode(slowIndex)
 		startTime := time.Now()
 		require.ErrorIs(t, f.attemptChunk(client), chunkclient.ErrNotCoded)
