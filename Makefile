@@ -54,7 +54,8 @@ replay:
 planted-bugs:
 	@for patch in internal/verify/simulation/testdata/bugs/*.patch; do \
 		echo "$$patch"; \
-		$(SIMULATE) -count $(SEED_COUNT) -patch "$$patch" -max-failures 1 -expect-failure || exit 1; \
+		case "$$patch" in */snapshot-*) seed=500000000;; *) seed=1;; esac; \
+		$(SIMULATE) -seed $$seed -count $(SEED_COUNT) -patch "$$patch" -max-failures 1 -expect-failure || exit 1; \
 	done
 
 demo: build

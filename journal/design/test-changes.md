@@ -357,3 +357,26 @@ A reviewer who wrote none of these changes compared each with its former version
 | `TestSmallConcurrentWriteChangesShareCommits` counted requests only in a round without the failed commit | **Was weaker; restored.** Nothing bounded the commits after that failure. It now counts the commits that the nodes serve, with the workload and limit of c351041: 9 to 18 in 200 runs, against 64. |
 | `TestTopFindsBusiestClientAndKeepsNamesText` waited for a sample with more uploaded than written bytes | **Was weaker; tightened.** A count of one copy would have passed in some sample. The first sample can rightly lack the upload, so the test still waits, but for a ratio of 2.25, which one copy cannot reach. 20 runs had 2.88 to 3.14. |
 | `TestPathDescriptorAndBindMountKeepLocallyRemovedInode` also unlinks its mount point | As strict. The unlink is on the local filesystem, after the checks of retention, and both inodes must still be reclaimed. |
+
+## After 2d6ce43
+
+A reviewer who wrote none of these changes compared each with its former version. That reviewer also wrote the restorations, which nobody else has checked. No planted bug of 2d6ce43 was changed or deleted.
+
+| Change | Verdict |
+|---|---|
+| Every fourth simulation seed added snapshots | **Changed existing seeds; restored.** Snapshots have the seeds from 500000000, of which `make test` runs ten. |
+| `TestSubscriberWithOnlyLateGrantsBlocksNoWriter` ends at 2.2 s instead of 1.1 s | Its precondition needs that, since keepalives protect a registration. **But 1.1 s was no longer tested; restored** as `TestSubscriberWithOnlyLateHeartbeatsBlocksNoWriter`. |
+| `TestFailureOfASlowMemberStallsNoWrite` lost its assertion that a slow member is awaited | The assertion was wrong, because an outlier may be given up. **It had no replacement; added** `TestSlowMemberIsGivenUpOnlyAsAnOutlier`, which passed 240 runs, and failed 10 of 10 with a timeout of 0.3 s. |
+| `TestOnlySchedulerDelayExcusesASlowLink` inverts a case of `TestQueueingDoesNotMakeALinkSlow` | As exact, but **the promise is weaker, by design** ([T113](../bugs/t113-slow-node-keeps-leading.md)). A healthy node that alone saturates its link now gives up leadership for 30 s, and twice as long at each recurrence. A general overload still moves none. The effect on a hot node is unmeasured. |
+| The shared-memory tests were rewritten | Stricter: one page is faulted again, and the expected failure T221 is an assertion. **Weaker by design:** a read-only fault on the losing mount now gives `SIGBUS`. T118 is fixed only for LMDB's lock; for other locks the test expects `SIGBUS`. `docs/semantics.md` says both. |
+| The expected failure K18 became `TestLockOnDirectoryHoldsOnlyWithinItsMount` | As strict. It asserts a limit of the kernel, and no fix. |
+| The overload tests wait until each writer knows the code (f842ec6) | As strict. A writer without the code is refused before it sends a byte. Writers, bytes and limits are unchanged, and the writes still start together. |
+| The test of a half-open connection was deleted, and added again without its check that the measured delay stays 0 | As strict in what a caller sees: the limit on the recovery is the same. |
+| Fault matchers compare `method.ID` | As strict. They match the same messages, which now use several connections. |
+| `payload.pml` keeps the bytes by `HELD` instead of a synced key | It follows the new protocol. The model assumes that holder, so `payload-freed-before-replay.patch` and a crash test check it. |
+| Half of the killed atomic writers wait for their file | Stricter under overload, where no kill followed the commit point. Half as many kills have the former random delay. |
+| The overload soak starts its commands from another process | As strict. Its faults now last as long as it specifies. |
+| `TestSnapshotIncludesAllOrNoneOfAMultiEntryTransactionDuringASplit` has one offset instead of six | **Weaker** than its first form, which took five minutes with `-race`. It also only creates its keys, where that form overwrote them. |
+| `snapshot-early-grant.patch` was deleted | The simulation never found it. Only `TestNoDelegationIsGrantedBetweenAcquisitionAndPersistence` covers S2. |
+| The three restorations after the ninth review | Checked now, and as strict as they say. |
+| The tests of markers, of the content cache, of pending payloads and of `mvcc` | Only signatures changed. |

@@ -184,7 +184,7 @@ func (s *simulation) runScenario(seed uint64) {
 	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
 	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
 	s.startCluster(seed)
-	s.createWorkloads(seed%snapshotSeedPeriod == 0)
+	s.createWorkloads(seed%firstSlowNodeSeed >= firstSnapshotSeed)
 	ctx, stopMonitor := context.WithCancel(context.Background())
 	var monitor sync.WaitGroup
 	defer monitor.Wait()

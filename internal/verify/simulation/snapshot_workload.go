@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// One in snapshotSeedPeriod seeds adds snapshotWorkload to those that it has drawn.
-	snapshotSeedPeriod = 4
+	// The seeds from firstSnapshotSeed to firstSlowNodeSeed add snapshotWorkload to the workloads
+	// that they have drawn. So do the seeds from the sum of both, which also have slow nodes.
+	firstSnapshotSeed = 500_000_000
 	// keptSnapshotCount is the number of snapshots above which the workload deletes one.
 	keptSnapshotCount = 3
 )

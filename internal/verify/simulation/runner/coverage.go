@@ -9,11 +9,11 @@ import (
 // minCoverageSeedCount is the number of seeds from which a run must include each of requiredEvents.
 const minCoverageSeedCount = 40
 
-// requiredEvents are the steps of write delegations and of erasure coding, and named snapshots.
+// requiredEvents are the steps of write delegations and of erasure coding.
 // A change of policy could disable one without failing a seed.
 var requiredEvents = []string{
 	"grants", "records", "checkpoints", "returns", "revocations", "logchanges",
-	"coded", "fallback", "recoded", "reconstructions", "moves", "relocated", "snapshots",
+	"coded", "fallback", "recoded", "reconstructions", "moves", "relocated",
 }
 
 var counterPattern = regexp.MustCompile(` ([a-z]+)=([0-9]{1,18})\b`)

@@ -14,19 +14,24 @@ import (
 func TestSeedsPassAndReplay(t *testing.T) {
 	const seedCount, replayCount = 40, 8
 	const firstSlowNodeSeed, slowNodeSeedCount = 1_000_000_000, 10
+	const firstSnapshotSeed, snapshotSeedCount = 500_000_000, 10
 	binary, err := Build(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	summaries, coverage := map[uint64]string{}, Coverage{}
-	binary.RunSeeds(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) bool {
-		summaries[result.Seed] = result.Summary
-		coverage.AddResult(result)
-		return assert.Empty(t, result.Failure, "replay it with: make replay SEED=%d\n%s", result.Seed, result.Output)
-	})
+	summaries := map[uint64]string{}
+	runSeeds := func(firstSeed, count uint64) Coverage {
+		coverage := Coverage{}
+		binary.RunSeeds(t.Context(), firstSeed, count, runtime.GOMAXPROCS(0), func(result Result) bool {
+			summaries[result.Seed] = result.Summary
+			coverage.AddResult(result)
+			return assert.Empty(t, result.Failure, "replay it with: make replay SEED=%d\n%s", result.Seed, result.Output)
+		})
+		return coverage
+	}
+	coverage := runSeeds(1, seedCount)
 	require.Len(t, summaries, seedCount)
 	require.NoError(t, coverage.CheckEvents(seedCount))
-	binary.RunSeeds(t.Context(), firstSlowNodeSeed, slowNodeSeedCount, runtime.GOMAXPROCS(0), func(result Result) bool {
-		return assert.Empty(t, result.Failure, "replay it with: make replay SEED=%d\n%s", result.Seed, result.Output)
-	})
+	runSeeds(firstSlowNodeSeed, slowNodeSeedCount)
+	require.Positive(t, runSeeds(firstSnapshotSeed, snapshotSeedCount)["snapshots"])
 
 	// Printing the log changes the timing and the addresses of the process, and must change nothing else.
 	for seed := uint64(1); seed <= replayCount; seed++ {
@@ -34,11 +39,12 @@ func TestSeedsPassAndReplay(t *testing.T) {
 		require.NotEqual(t, summaries[seed], summaries[seed+1])
 		require.Equal(t, summaries[seed], binary.RunSeed(t.Context(), seed, "-log").Summary, "seed %d", seed)
 	}
+	require.Equal(t, summaries[firstSnapshotSeed], binary.RunSeed(t.Context(), firstSnapshotSeed, "-log").Summary)
 }
 
 func TestRunWithoutRevocationsFails(t *testing.T) {
 	coverage := Coverage{}
-	coverage.AddResult(Result{Summary: "digest=12-34 grants=2 records=9 checkpoints=1 returns=2 revocations=0 coded=1 fallback=1 recoded=1 reconstructions=1 moves=1 logchanges=1 relocated=1 snapshots=1"})
+	coverage.AddResult(Result{Summary: "digest=12-34 grants=2 records=9 checkpoints=1 returns=2 revocations=0 coded=1 fallback=1 recoded=1 reconstructions=1 moves=1 logchanges=1 relocated=1"})
 	require.NoError(t, coverage.CheckEvents(1))
 	require.EqualError(t, coverage.CheckEvents(40), "40 seeds had no revocations")
 	coverage.AddResult(Result{Summary: "digest=56-78 revocations=1"})
