@@ -34,6 +34,7 @@ A follower then makes two syncs for a fragment (`TestSyncOfKeyCoversIndexOfEarli
 | | From the key's commit to the last acknowledgement, ms | 2.9 | 1.8 | |
 | A transaction stages long runs in chunks, not pieces | `nereid write` of 300 MB from a pipe: syncs of fragments | 1,295, 1,140, 1,135 | 400, 388, 417 | Yes |
 | | ... CPU seconds of the nodes | 10.0, 8.3, 9.3 | 5.8, 5.3, 4.9 | |
+| A mount keeps the data of eight long requests, not of 12 MiB | Its CPU seconds for 512 MiB from 8 writers; its peak memory rose from 131 to 143 MiB | 2.40, 2.06, 2.21, 2.14 | 2.02, 1.70, 1.76, 1.68 | Yes |
 | Encoding on four processors | Not measured alone. The step took 0.6 to 0.9 ms of a 4 MiB write. | | | Yes |
 | A write at a random offset begins a new source at a chunk boundary | 16 writers in one file: syncs of payloads | 945, 911, 842 | 834, 855, 792 | No: neither the rate nor the CPU time changed beyond the noise |
 | Huge pages for FUSE requests | CPU seconds of the mounts for 512 MiB | 1.81, 1.84, 1.63 | 1.74, 1.77, 1.61 | No |

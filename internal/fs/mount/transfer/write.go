@@ -16,6 +16,10 @@ const (
 	// the kernel instead would also delay every other request, without a timeout.
 	maxHeldWriteBytes = 12 << 20
 	minDroppedLength  = 16 << 10
+	// For long requests, the limit rises to heldWriteCount of them, up to maxHeldLongWriteBytes.
+	// The budget for staging admits those at once, so freeing their data would only add page faults and a copy.
+	heldWriteCount        = 8
+	maxHeldLongWriteBytes = 32 << 20
 	// maxUndroppedBytes bounds the data of the requests whose buffer is unknown, such as those of rings. A further one fails.
 	maxUndroppedBytes = 2 << 30
 )
@@ -52,7 +56,8 @@ func (s *Service) BeginWrite(file *File, request caller.Request, discardData fun
 		return w, nil
 	}
 	w.split, w.heldLength = &splitCall{file: file, offset: request.Offset}, int64(request.Length)
-	w.request.DropsData = s.heldWriteBytes.Add(w.heldLength) > maxHeldWriteBytes && request.Length >= minDroppedLength
+	maxHeldBytes := min(max(heldWriteCount*w.heldLength, maxHeldWriteBytes), maxHeldLongWriteBytes)
+	w.request.DropsData = s.heldWriteBytes.Add(w.heldLength) > maxHeldBytes && request.Length >= minDroppedLength
 	var err error
 	if w.split.call, err = s.inspector.FindCall(w.request); err != nil {
 		return w, err
