@@ -162,11 +162,15 @@ func (p *prefetcher) prefetchEntries(directory uint64, firstKey []byte, includes
 		rows = append(rows, results[1].Rows...)
 	}
 	window.length = len(rows)
-	reads := make([]*wire.Read, 0, 3*len(rows))
-	for _, row := range rows {
-		reads = appendLookupReads(reads, directory, decodeEntry(schema.ParseName(row.Key), row.Value))
+	reads, entries := make([]*wire.Read, 0, 3*len(rows)), make([]Entry, len(rows))
+	for index, row := range rows {
+		entries[index] = decodeEntry(schema.ParseName(row.Key), row.Value)
+		reads = appendLookupReads(reads, directory, entries[index])
 	}
 	_, _ = p.kv.ReadCached(p.lifetime, reads...)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.addListedFiles(&listing{entries: entries, time: time.Now()})
 	return window
 }
 

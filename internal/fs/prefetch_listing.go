@@ -21,7 +21,7 @@ const (
 	maxPrefetchedBytes     = 512 << 10
 )
 
-// listing is all entries of a small directory. find, rm -r and ls -l look each
+// listing is all entries of a small directory, or a prefetched window of any. find, rm -r and ls -l look each
 // of them up, and tar, cp -r and grep -r also read each file.
 type listing struct {
 	entries []Entry
@@ -64,10 +64,15 @@ func (p *prefetcher) takeListing(directory uint64, name string) *listing {
 		return nil
 	}
 	p.listings.Remove(directory)
+	p.addListedFiles(listed)
+	return listed
+}
+
+// addListedFiles needs the mutex.
+func (p *prefetcher) addListedFiles(listed *listing) {
 	for _, entry := range listed.entries {
 		p.listedFiles.Add(entry.Inode, listed)
 	}
-	return listed
 }
 
 // prefetchListedBytes runs before a read from the start of inode. If that is the second file

@@ -176,14 +176,7 @@ func TestReadsAfterListingShareOneRequestAndServeNothingStale(t *testing.T) {
 		defer handle.Close()
 		_, err = handle.ReadEntries(t.Context(), 0)
 		require.NoError(t, err)
-		readFile := func(index int) string {
-			attributes, err := reader.Lookup(t.Context(), superuser, directory, getFileName(index))
-			require.NoError(t, err)
-			file, _, err := reader.OpenFile(t.Context(), superuser, attributes.Inode, syscall.O_RDONLY)
-			require.NoError(t, err)
-			defer file.Close(t.Context())
-			return string(readAll(t, file))
-		}
+		readFile := func(index int) string { return lookUpAndRead(t, reader, directory, getFileName(index)) }
 		requestCount := cluster.countRequests(reader)
 		for index := range fileCount - 1 {
 			require.Equal(t, getFileName(index), readFile(index))
@@ -191,5 +184,63 @@ func TestReadsAfterListingShareOneRequestAndServeNothingStale(t *testing.T) {
 		require.EqualValues(t, 3, requestCount.Load(), "the attributes, the first file and the others")
 		require.NoError(t, writeAt(t, writer.openFile("directory/"+getFileName(fileCount-1)), []byte("overwritten"), 0))
 		require.Equal(t, "overwritten", readFile(fileCount-1))
+	})
+}
+
+// lookUpAndRead makes the calls of a mount for a program that reads name in directory.
+func lookUpAndRead(t *testing.T, client *testClient, directory uint64, name string) string {
+	attributes, err := client.Lookup(t.Context(), superuser, directory, name)
+	require.NoError(t, err)
+	file, _, err := client.OpenFile(t.Context(), superuser, attributes.Inode, syscall.O_RDONLY)
+	require.NoError(t, err)
+	defer file.Close(t.Context())
+	return string(readAll(t, file))
+}
+
+func TestSmallFileTakesOneRequestAndIsNeverStale(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const leaseExpiryDelay = time.Second
+		writer, reader := cluster.openClient(), cluster.openClient()
+		directory := writer.makeDirectory("directory")
+		writer.writeFile("directory/file", []byte("first"))
+		readFile := func(expected string) int64 {
+			_, err := reader.GetAttributes(t.Context(), directory)
+			require.NoError(t, err)
+			requestCount := cluster.countRequests(reader)
+			require.Equal(t, expected, lookUpAndRead(t, reader, directory, "file"))
+			return requestCount.Load()
+		}
+		overwriteFile := func(content string) {
+			require.NoError(t, writeAt(t, writer.openFile("directory/file"), []byte(content), 0))
+		}
+		require.EqualValues(t, 1, readFile("first"), "an unknown name")
+		overwriteFile("leased")
+		readFile("leased")
+
+		time.Sleep(2 * leaseExpiryDelay) // A recalled key gets no lease at first.
+		readFile("leased")
+		time.Sleep(leaseExpiryDelay)
+		require.EqualValues(t, 1, readFile("leased"), "an expired lease")
+
+		time.Sleep(leaseExpiryDelay)
+		overwriteFile("latest")
+		readFile("latest")
+	})
+}
+
+func TestReadsOfUnlistedNeighborsShareRequests(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const fileCount = 60
+		writer, reader := cluster.openClient(), cluster.openClient()
+		directory := writer.makeDirectory("directory")
+		for index := range fileCount {
+			writer.writeFile("directory/"+getFileName(index), []byte(getFileName(index)))
+		}
+		requestCount := cluster.countRequests(reader)
+		for index := range fileCount {
+			require.Equal(t, getFileName(index), lookUpAndRead(t, reader, directory, getFileName(index)))
+		}
+		t.Log(requestCount.Load(), "requests")
+		require.Less(t, requestCount.Load(), int64(fileCount/3))
 	})
 }

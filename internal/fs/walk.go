@@ -15,6 +15,10 @@ import (
 // reclaimed or replaced between two of its steps.
 const maxRestartCount = 8
 
+// inodeReference gets the attributes and inline bytes of a file in the round trip of its entry. The limit
+// is about what a round trip costs in transferred bytes, because a stat does not need them.
+var inodeReference = &wire.Reference{GroupField: schema.EntryFieldInode, Key: schema.AccessKey(), HeaderKey: schema.StatKey(), MaxWindowLength: 32 << 10}
+
 // pathWalk resolves names one after another. As on Linux, each step is
 // linearizable and the whole walk is not atomic.
 type pathWalk struct {
@@ -116,7 +120,11 @@ func (w *pathWalk) planSteps() (plan []plannedStep, reads []*wire.Read) {
 		}
 		plan, reads = append(plan, step), append(reads, kvclient.ReadKey(inode, schema.AccessKey()))
 		if step.readsEntry {
-			reads = append(reads, kvclient.ReadKey(inode, schema.EntryKey(step.name)))
+			read := kvclient.ReadKey(inode, schema.EntryKey(step.name))
+			if step.cached.next == nil && len(names) == 1 && !w.stopsAtParent && w.inodeWithoutStat == 0 && w.transactor.kv.UsesLeases() {
+				read.Reference = inodeReference
+			}
+			reads = append(reads, read)
 		}
 		if step.readsStat {
 			reads = append(reads, kvclient.ReadKey(inode, schema.StatKey()))

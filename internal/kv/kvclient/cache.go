@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -44,11 +45,15 @@ type leaseCache struct {
 	// writeCounts holds the keys of this client's unfinished writes, which nodes do not recall from it.
 	writeCounts map[cacheKey]int
 	// filters is keyed by prefix.
-	filters map[cacheKey]*keyFilter
+	filters        map[cacheKey]*keyFilter
+	invalidations  invalidationLog
+	expiredWindows *expiredWindows
 }
 
 func newLeaseCache() *leaseCache {
-	return &leaseCache{entries: map[cacheKey]*cacheEntry{}, writeCounts: map[cacheKey]int{}, filters: map[cacheKey]*keyFilter{}}
+	return &leaseCache{
+		entries: map[cacheKey]*cacheEntry{}, writeCounts: map[cacheKey]int{}, filters: map[cacheKey]*keyFilter{}, expiredWindows: newExpiredWindows(),
+	}
 }
 
 // findResults answers the reads at indexes, which are sorted by group, and returns the indexes that
@@ -148,9 +153,9 @@ func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.
 		return
 	}
 	leased := &wire.ReadResult{Value: result.Value, Timestamp: result.Timestamp, Window: result.Window, DelegationId: result.DelegationId, CheckpointSequence: result.CheckpointSequence}
-	// Every change to the extents makes a new version of their header, unless that is delegated.
-	if leased.Window == nil && leased.DelegationId == nil && entry.result.GetValue().GetTimestamp() == result.Value.GetTimestamp() {
-		leased.Window = entry.result.GetWindow()
+	previous := cmp.Or(entry.result, c.expiredWindows.takeResult(cacheKey{read.Group, string(read.Key)}))
+	if leased.Window == nil && hasSameExtents(previous, leased) {
+		leased.Window = previous.GetWindow()
 	}
 	sizeBytes := cacheEntryBytes + len(read.Key) + leased.SizeVT()
 	c.sizeBytes += sizeBytes - entry.sizeBytes
@@ -177,6 +182,7 @@ func (c *leaseCache) purgeExpired(now clock.Instant) {
 	for key, entry := range c.entries {
 		if !now.Before(entry.expiry) && now.Sub(entry.readTime) > purgeInterval {
 			c.deleteEntry(key)
+			c.expiredWindows.addEntry(key, entry)
 		}
 	}
 	c.purgeFilters(now)
@@ -202,6 +208,7 @@ func (c *leaseCache) recallKeys(keys []*wire.Read) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, key := range keys {
+		c.invalidations.recordInvalidation(key.Group)
 		if key.GetKeyHashScan() != nil {
 			c.deleteFilter(cacheKey{key.Group, string(key.Key)})
 		} else {

@@ -84,3 +84,23 @@ func TestFilterIncludesWriteThatItsScanOvertook(t *testing.T) {
 		require.False(t, cache.findValues(1, make([]*wire.Value, 1), [][]byte{writtenKey}))
 	})
 }
+
+func TestOvertakenReferencedResultIsNotCached(t *testing.T) {
+	reference := &wire.Reference{Key: []byte("key"), HeaderKey: []byte("header")}
+	for name, test := range map[string]struct {
+		beforeResponse func(*leaseCache)
+		isCached       bool
+	}{
+		"nothing":          {func(*leaseCache) {}, true},
+		"recall":           {func(cache *leaseCache) { cache.recallKeys([]*wire.Read{ReadKey(1, reference.HeaderKey)}) }, false},
+		"unfinished write": {func(cache *leaseCache) { beginPut(cache, reference.HeaderKey) }, false},
+		"finished write":   {func(cache *leaseCache) { new(beginPut(cache, reference.HeaderKey)).end() }, false},
+	} {
+		cache, leased := newLeaseCache(), &wire.ReadResult{LeaseNanoseconds: int64(time.Hour)}
+		invalidationCount := cache.countInvalidations()
+		test.beforeResponse(cache)
+		result := &wire.ReadResult{Value: &wire.Value{Fields: []int64{1}}, ReferencedResults: []*wire.ReadResult{leased, leased}}
+		cache.fillReferenced(reference, result, clock.Now(), invalidationCount)
+		require.Equal(t, test.isCached, cache.findValues(1, make([]*wire.Value, 1), [][]byte{reference.HeaderKey}), name)
+	}
+}

@@ -87,6 +87,7 @@ func (w *cachedWrite) end() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, key := range w.keys {
+		c.invalidations.recordInvalidation(key.group)
 		if c.writeCounts[key]--; c.writeCounts[key] == 0 {
 			delete(c.writeCounts, key)
 		}

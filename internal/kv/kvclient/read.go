@@ -152,7 +152,9 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 		lastGroup: request.Reads[len(indexes)-1].Group,
 	}
 	var filter *keyFilter
+	var invalidationCount uint64
 	if b.cacheEntries != nil {
+		invalidationCount = b.client.cache.countInvalidations()
 		request.LeaseClientId, call.beforeAttempt = b.client.senderID, b.client.pollRecalls
 		var scan *wire.Read
 		if scan, filter = b.client.cache.beginFilterScan(request.Reads); scan != nil {
@@ -179,6 +181,9 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 			if result.Value == nil {
 				b.client.cache.recordAbsence(b.reads[index])
 			}
+		}
+		if reference := b.reads[index].Reference; reference != nil && b.cacheEntries != nil {
+			b.client.cache.fillReferenced(reference, result, sendTime, invalidationCount)
 		}
 		if result.Window != nil {
 			result = selectResult(result, b.reads[index])

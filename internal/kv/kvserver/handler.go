@@ -116,7 +116,9 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 			response.PendingChanges = r.publishChanges(ctx, body.Transaction, response.Outcome)
 		}
 	case *wire.RangeRequest_Read:
-		response.ReadResults, err = r.readKeys(ctx, body.Read)
+		if response.ReadResults, err = r.readKeys(ctx, body.Read); err == nil {
+			r.followReference(ctx, body.Read, response.ReadResults)
+		}
 	case *wire.RangeRequest_ReadBytes:
 		return r.readBytes(ctx, group, body.ReadBytes, response)
 	case *wire.RangeRequest_Watch:

@@ -138,7 +138,7 @@ func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldRequest_Action.Descriptor instead.
 func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // RangeRequest is addressed to the range that contains group. Without a body,
@@ -943,6 +943,7 @@ type Read struct {
 	//	*Read_Subscribe
 	//	*Read_NamedSnapshotScan
 	Selection     isRead_Selection `protobuf_oneof:"selection"`
+	Reference     *Reference       `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,6 +1044,13 @@ func (x *Read) GetNamedSnapshotScan() *NamedSnapshotScan {
 	return nil
 }
 
+func (x *Read) GetReference() *Reference {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
 type isRead_Selection interface {
 	isRead_Selection()
 }
@@ -1077,6 +1085,78 @@ func (*Read_Subscribe) isRead_Selection() {}
 
 func (*Read_NamedSnapshotScan) isRead_Selection() {}
 
+// Reference asks for leases on two keys of the group that the value at Read.key names.
+// The node follows only the first reference of a request, and only if that needs no wait.
+type Reference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// group_field is the index of the field that holds the group.
+	GroupField uint32 `protobuf:"varint,1,opt,name=group_field,json=groupField,proto3" json:"group_field,omitempty"`
+	Key        []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	HeaderKey  []byte `protobuf:"bytes,3,opt,name=header_key,json=headerKey,proto3" json:"header_key,omitempty"`
+	// The result of header_key has a window if its extent map is at most max_window_length bytes long.
+	MaxWindowLength int64 `protobuf:"varint,4,opt,name=max_window_length,json=maxWindowLength,proto3" json:"max_window_length,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Reference) Reset() {
+	*x = Reference{}
+	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reference) ProtoMessage() {}
+
+func (x *Reference) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reference.ProtoReflect.Descriptor instead.
+func (*Reference) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Reference) GetGroupField() uint32 {
+	if x != nil {
+		return x.GroupField
+	}
+	return 0
+}
+
+func (x *Reference) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Reference) GetHeaderKey() []byte {
+	if x != nil {
+		return x.HeaderKey
+	}
+	return nil
+}
+
+func (x *Reference) GetMaxWindowLength() int64 {
+	if x != nil {
+		return x.MaxWindowLength
+	}
+	return 0
+}
+
 // Subscribe selects the header at Read.key, and starts, renews or cancels the subscription
 // of ReadRequest.lease_client_id to it. ReadResult.lease_nanoseconds is its duration.
 type Subscribe struct {
@@ -1100,7 +1180,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	mi := &file_internal_net_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1192,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	mi := &file_internal_net_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1205,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Subscribe) GetSequence() uint64 {
@@ -1190,7 +1270,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[9]
+	mi := &file_internal_net_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1282,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[9]
+	mi := &file_internal_net_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1295,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Change) GetGroup() uint64 {
@@ -1258,7 +1338,7 @@ type KeyHashScan struct {
 
 func (x *KeyHashScan) Reset() {
 	*x = KeyHashScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[10]
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1350,7 @@ func (x *KeyHashScan) String() string {
 func (*KeyHashScan) ProtoMessage() {}
 
 func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[10]
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1363,7 @@ func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHashScan.ProtoReflect.Descriptor instead.
 func (*KeyHashScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyHashScan) GetKeyLimit() uint32 {
@@ -1308,7 +1388,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1400,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1413,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Scan) GetEndKey() []byte {
@@ -1375,7 +1455,7 @@ type ExtentScan struct {
 
 func (x *ExtentScan) Reset() {
 	*x = ExtentScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1467,7 @@ func (x *ExtentScan) String() string {
 func (*ExtentScan) ProtoMessage() {}
 
 func (x *ExtentScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1480,7 @@ func (x *ExtentScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentScan.ProtoReflect.Descriptor instead.
 func (*ExtentScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtentScan) GetOffset() int64 {
@@ -1456,7 +1536,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1548,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1561,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Row) GetGroup() uint64 {
@@ -1526,6 +1606,8 @@ type ReadResult struct {
 	LacksRegistration bool `protobuf:"varint,10,opt,name=lacks_registration,json=lacksRegistration,proto3" json:"lacks_registration,omitempty"`
 	// recovery_number is that of the range, for a ReadRequest.
 	RecoveryNumber uint64 `protobuf:"varint,11,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	// referenced_results is empty, or has the results of Reference.key and Reference.header_key, from a later snapshot.
+	ReferencedResults []*ReadResult `protobuf:"bytes,12,rep,name=referenced_results,json=referencedResults,proto3" json:"referenced_results,omitempty"`
 	// delegation_id is set if the result lacks the records of that delegation after checkpoint_sequence.
 	DelegationId       *RequestID          `protobuf:"bytes,40,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
 	CheckpointSequence uint64              `protobuf:"varint,41,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
@@ -1536,7 +1618,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1630,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1643,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadResult) GetValue() *Value {
@@ -1641,6 +1723,13 @@ func (x *ReadResult) GetRecoveryNumber() uint64 {
 	return 0
 }
 
+func (x *ReadResult) GetReferencedResults() []*ReadResult {
+	if x != nil {
+		return x.ReferencedResults
+	}
+	return nil
+}
+
 func (x *ReadResult) GetDelegationId() *RequestID {
 	if x != nil {
 		return x.DelegationId
@@ -1674,7 +1763,7 @@ type ExtentWindow struct {
 
 func (x *ExtentWindow) Reset() {
 	*x = ExtentWindow{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1775,7 @@ func (x *ExtentWindow) String() string {
 func (*ExtentWindow) ProtoMessage() {}
 
 func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1788,7 @@ func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentWindow.ProtoReflect.Descriptor instead.
 func (*ExtentWindow) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtentWindow) GetOffset() int64 {
@@ -1735,7 +1824,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1836,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1849,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecallRequest) GetClientId() uint64 {
@@ -1789,7 +1878,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1890,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1903,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecallResponse) GetBatchId() uint64 {
@@ -1854,7 +1943,7 @@ type ReadBytesRequest struct {
 
 func (x *ReadBytesRequest) Reset() {
 	*x = ReadBytesRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1955,7 @@ func (x *ReadBytesRequest) String() string {
 func (*ReadBytesRequest) ProtoMessage() {}
 
 func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1968,7 @@ func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBytesRequest.ProtoReflect.Descriptor instead.
 func (*ReadBytesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadBytesRequest) GetPrefix() []byte {
@@ -1922,7 +2011,7 @@ type PayloadSlice struct {
 
 func (x *PayloadSlice) Reset() {
 	*x = PayloadSlice{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2023,7 @@ func (x *PayloadSlice) String() string {
 func (*PayloadSlice) ProtoMessage() {}
 
 func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2036,7 @@ func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSlice.ProtoReflect.Descriptor instead.
 func (*PayloadSlice) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PayloadSlice) GetReference() *PayloadReference {
@@ -1987,7 +2076,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2088,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2101,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRequest) GetKey() []byte {
@@ -2060,7 +2149,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2161,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2174,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SettleRequest) GetId() *RequestID {
@@ -2126,7 +2215,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2227,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2240,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeartbeatRequest) GetId() *RequestID {
@@ -2178,7 +2267,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[23]
+	mi := &file_internal_net_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2279,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[23]
+	mi := &file_internal_net_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2292,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HoldRequest) GetAction() HoldRequest_Action {
@@ -2255,7 +2344,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[24]
+	mi := &file_internal_net_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2356,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[24]
+	mi := &file_internal_net_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2369,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PrepareRequest) GetAttemptId() *RequestID {
@@ -2323,7 +2412,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[25]
+	mi := &file_internal_net_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2424,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[25]
+	mi := &file_internal_net_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2437,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResolveRequest) GetAttemptId() *RequestID {
@@ -2376,7 +2465,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[26]
+	mi := &file_internal_net_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2477,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[26]
+	mi := &file_internal_net_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2490,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChecksumRequest) GetTimestamp() int64 {
@@ -2489,7 +2578,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\x12F\n" +
 	"\x13held_delegation_ids\x18( \x03(\v2\x16.nereid.wire.RequestIDR\x11heldDelegationIds\x12$\n" +
 	"\x0eis_from_reader\x18F \x01(\bR\fisFromReader\x12*\n" +
-	"\x11is_named_snapshot\x18P \x01(\bR\x0fisNamedSnapshot\"\xea\x02\n" +
+	"\x11is_named_snapshot\x18P \x01(\bR\x0fisNamedSnapshot\"\xa0\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
@@ -2498,8 +2587,16 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"extentScan\x12>\n" +
 	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScan\x126\n" +
 	"\tsubscribe\x18\x1e \x01(\v2\x16.nereid.wire.SubscribeH\x00R\tsubscribe\x12P\n" +
-	"\x13named_snapshot_scan\x18P \x01(\v2\x1e.nereid.wire.NamedSnapshotScanH\x00R\x11namedSnapshotScanB\v\n" +
-	"\tselection\"\xbc\x02\n" +
+	"\x13named_snapshot_scan\x18P \x01(\v2\x1e.nereid.wire.NamedSnapshotScanH\x00R\x11namedSnapshotScan\x124\n" +
+	"\treference\x18\x06 \x01(\v2\x16.nereid.wire.ReferenceR\treferenceB\v\n" +
+	"\tselection\"\x89\x01\n" +
+	"\tReference\x12\x1f\n" +
+	"\vgroup_field\x18\x01 \x01(\rR\n" +
+	"groupField\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"header_key\x18\x03 \x01(\fR\theaderKey\x12*\n" +
+	"\x11max_window_length\x18\x04 \x01(\x03R\x0fmaxWindowLength\"\xbc\x02\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\x16acknowledged_timestamp\x18\x02 \x01(\x03R\x15acknowledgedTimestamp\x12/\n" +
@@ -2534,7 +2631,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xfa\x04\n" +
+	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xc2\x05\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x05value\x18\x01 \x01(\v2\x12.nereid.wire.ValueR\x05value\x12$\n" +
@@ -2550,7 +2647,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"key_hashes\x18\t \x03(\aR\tkeyHashes\x12-\n" +
 	"\x12lacks_registration\x18\n" +
 	" \x01(\bR\x11lacksRegistration\x12'\n" +
-	"\x0frecovery_number\x18\v \x01(\x04R\x0erecoveryNumber\x12;\n" +
+	"\x0frecovery_number\x18\v \x01(\x04R\x0erecoveryNumber\x12F\n" +
+	"\x12referenced_results\x18\f \x03(\v2\x17.nereid.wire.ReadResultR\x11referencedResults\x12;\n" +
 	"\rdelegation_id\x18( \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12/\n" +
 	"\x13checkpoint_sequence\x18) \x01(\x04R\x12checkpointSequence\x12H\n" +
 	"\x0fnamed_snapshots\x18P \x01(\v2\x1f.nereid.wire.SnapshotTimestampsR\x0enamedSnapshots\"t\n" +
@@ -2627,7 +2725,7 @@ func file_internal_net_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_net_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),       // 0: nereid.wire.RangeError.Code
 	(HoldRequest_Action)(0),    // 1: nereid.wire.HoldRequest.Action
@@ -2639,95 +2737,98 @@ var file_internal_net_wire_request_proto_goTypes = []any{
 	(*RangeError)(nil),         // 7: nereid.wire.RangeError
 	(*ReadRequest)(nil),        // 8: nereid.wire.ReadRequest
 	(*Read)(nil),               // 9: nereid.wire.Read
-	(*Subscribe)(nil),          // 10: nereid.wire.Subscribe
-	(*Change)(nil),             // 11: nereid.wire.Change
-	(*KeyHashScan)(nil),        // 12: nereid.wire.KeyHashScan
-	(*Scan)(nil),               // 13: nereid.wire.Scan
-	(*ExtentScan)(nil),         // 14: nereid.wire.ExtentScan
-	(*Row)(nil),                // 15: nereid.wire.Row
-	(*ReadResult)(nil),         // 16: nereid.wire.ReadResult
-	(*ExtentWindow)(nil),       // 17: nereid.wire.ExtentWindow
-	(*RecallRequest)(nil),      // 18: nereid.wire.RecallRequest
-	(*RecallResponse)(nil),     // 19: nereid.wire.RecallResponse
-	(*ReadBytesRequest)(nil),   // 20: nereid.wire.ReadBytesRequest
-	(*PayloadSlice)(nil),       // 21: nereid.wire.PayloadSlice
-	(*WatchRequest)(nil),       // 22: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),      // 23: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil),   // 24: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),        // 25: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),     // 26: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),     // 27: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),    // 28: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),        // 29: nereid.wire.Transaction
-	(*LogKeyRequest)(nil),      // 30: nereid.wire.LogKeyRequest
-	(*Outcome)(nil),            // 31: nereid.wire.Outcome
-	(*LogDescriptor)(nil),      // 32: nereid.wire.LogDescriptor
-	(*Route)(nil),              // 33: nereid.wire.Route
-	(*RequestID)(nil),          // 34: nereid.wire.RequestID
-	(*NamedSnapshotScan)(nil),  // 35: nereid.wire.NamedSnapshotScan
-	(*Value)(nil),              // 36: nereid.wire.Value
-	(*Extent)(nil),             // 37: nereid.wire.Extent
-	(*SnapshotTimestamps)(nil), // 38: nereid.wire.SnapshotTimestamps
-	(*PayloadReference)(nil),   // 39: nereid.wire.PayloadReference
-	(*Operation)(nil),          // 40: nereid.wire.Operation
+	(*Reference)(nil),          // 10: nereid.wire.Reference
+	(*Subscribe)(nil),          // 11: nereid.wire.Subscribe
+	(*Change)(nil),             // 12: nereid.wire.Change
+	(*KeyHashScan)(nil),        // 13: nereid.wire.KeyHashScan
+	(*Scan)(nil),               // 14: nereid.wire.Scan
+	(*ExtentScan)(nil),         // 15: nereid.wire.ExtentScan
+	(*Row)(nil),                // 16: nereid.wire.Row
+	(*ReadResult)(nil),         // 17: nereid.wire.ReadResult
+	(*ExtentWindow)(nil),       // 18: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),      // 19: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),     // 20: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil),   // 21: nereid.wire.ReadBytesRequest
+	(*PayloadSlice)(nil),       // 22: nereid.wire.PayloadSlice
+	(*WatchRequest)(nil),       // 23: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),      // 24: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil),   // 25: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),        // 26: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),     // 27: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),     // 28: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),    // 29: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),        // 30: nereid.wire.Transaction
+	(*LogKeyRequest)(nil),      // 31: nereid.wire.LogKeyRequest
+	(*Outcome)(nil),            // 32: nereid.wire.Outcome
+	(*LogDescriptor)(nil),      // 33: nereid.wire.LogDescriptor
+	(*Route)(nil),              // 34: nereid.wire.Route
+	(*RequestID)(nil),          // 35: nereid.wire.RequestID
+	(*NamedSnapshotScan)(nil),  // 36: nereid.wire.NamedSnapshotScan
+	(*Value)(nil),              // 37: nereid.wire.Value
+	(*Extent)(nil),             // 38: nereid.wire.Extent
+	(*SnapshotTimestamps)(nil), // 39: nereid.wire.SnapshotTimestamps
+	(*PayloadReference)(nil),   // 40: nereid.wire.PayloadReference
+	(*Operation)(nil),          // 41: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
-	29, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	30, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
 	8,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
-	20, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	22, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	23, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	24, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	25, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	26, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	27, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	28, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	21, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
+	23, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	24, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	25, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	26, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	27, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	28, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	29, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
 	3,  // 10: nereid.wire.RangeRequest.reserve:type_name -> nereid.wire.ReserveRequest
-	30, // 11: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
+	31, // 11: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
 	9,  // 12: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
 	5,  // 13: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
 	4,  // 14: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
 	7,  // 15: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	31, // 16: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	16, // 17: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	21, // 18: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
-	11, // 19: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
-	32, // 20: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
+	32, // 16: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	17, // 17: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	22, // 18: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
+	12, // 19: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
+	33, // 20: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
 	5,  // 21: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
 	0,  // 22: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	33, // 23: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	34, // 23: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
 	9,  // 24: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	34, // 25: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
-	13, // 26: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	14, // 27: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	12, // 28: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	10, // 29: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	35, // 30: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
-	36, // 31: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	36, // 32: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	15, // 33: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	37, // 34: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	17, // 35: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	34, // 36: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
-	38, // 37: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
-	37, // 38: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	9,  // 39: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	11, // 40: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	39, // 41: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
-	11, // 42: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	34, // 43: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	34, // 44: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	34, // 45: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 46: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	34, // 47: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	34, // 48: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	40, // 49: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	34, // 50: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	35, // 25: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
+	14, // 26: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	15, // 27: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	13, // 28: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	11, // 29: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	36, // 30: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
+	10, // 31: nereid.wire.Read.reference:type_name -> nereid.wire.Reference
+	37, // 32: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	37, // 33: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	16, // 34: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	38, // 35: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	18, // 36: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	17, // 37: nereid.wire.ReadResult.referenced_results:type_name -> nereid.wire.ReadResult
+	35, // 38: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	39, // 39: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
+	38, // 40: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	9,  // 41: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	12, // 42: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	40, // 43: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
+	12, // 44: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	35, // 45: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	35, // 46: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	35, // 47: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 48: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	35, // 49: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	35, // 50: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	41, // 51: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	35, // 52: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -2766,7 +2867,7 @@ func file_internal_net_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_request_proto_rawDesc), len(file_internal_net_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
