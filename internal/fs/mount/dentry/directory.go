@@ -40,7 +40,7 @@ func (r *Resolver) readAttributes(ctx context.Context, threadID uint32, target *
 		return nil, err
 	}
 	if attributes = r.FileSystem.GetLeasedAttributes(target.Inode); attributes == nil {
-		if previous := target.findChangingDirectory(); previous != nil && r.isCheckingPermission(threadID, position) {
+		if previous := target.findChangingDirectory(); previous != nil && r.isCheckingPermission(threadID, target, position) {
 			attributes, err = r.FileSystem.RefreshPermissions(ctx, previous)
 		} else {
 			attributes, err = r.FileSystem.GetAttributes(ctx, target.Inode)

@@ -50,6 +50,7 @@ type Node struct {
 	hasNewChange atomic.Bool
 	// isInstantiated reports that the kernel has sent a GETATTR of this directory, and so has made an entry for it.
 	isInstantiated atomic.Bool
+	inspections    inspectionBudget
 	// move is set while this mount is moving the node, so that name may lag behind the store.
 	move atomic.Pointer[localMove]
 	// isInPlaceholder is cleared only by startMove. See placeholder.go.

@@ -6,10 +6,36 @@ package dentry
 
 import (
 	"sync"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
+
+const (
+	// After maxPathInspectionCount inspections, which cost more than a round trip, a stat that passes a
+	// directory reads its times, and gets a lease if its changes have ended. That happens once per leaseAttemptInterval.
+	maxPathInspectionCount = 64
+	leaseAttemptInterval   = 250 * time.Millisecond
+)
+
+// inspectionBudget decides when a changing directory is worth the attempt to get a lease.
+type inspectionBudget struct {
+	mutex           sync.Mutex
+	inspectionCount int
+	attemptTime     time.Time
+}
+
+// admitInspection reports false if the caller should read the times instead.
+func (b *inspectionBudget) admitInspection() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.inspectionCount++; b.inspectionCount <= maxPathInspectionCount || time.Since(b.attemptTime) < leaseAttemptInterval {
+		return true
+	}
+	b.inspectionCount, b.attemptTime = 0, time.Now()
+	return false
+}
 
 type walkStep int
 
@@ -81,12 +107,12 @@ func (w *pathWalks) recordStatPath(position walkPosition, statPath caller.StatPa
 	}
 }
 
-// isCheckingPermission reports whether a thread at position is certain not to report the attributes of its directory.
-func (r *Resolver) isCheckingPermission(threadID uint32, position walkPosition) bool {
+// isCheckingPermission reports whether a thread at position is certain not to report the attributes of directory.
+func (r *Resolver) isCheckingPermission(threadID uint32, directory *Node, position walkPosition) bool {
 	if position.statPath.NameCount == 0 && r.Inspector.IsCheckingPermission(threadID) {
 		return true
 	}
-	if position.step != stepChecked {
+	if position.step != stepChecked || !directory.inspections.admitInspection() {
 		return false
 	}
 	statPath := r.Inspector.LocateStatPath(threadID, r.Connection.GetDevice(), position.statPath)
