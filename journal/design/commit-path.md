@@ -2,9 +2,9 @@
 
 ## Problem
 
-A small file is three commits, and 64 appenders wait for one each. The targets were 1.6 times the release for both. **They are missed.** With [the parallel marker](parallel-marker.md) and the group commit, an idle machine gave 1.13 times the release for appends, 0.92 for small files and 1.0 in one directory.
+A small file is three commits, and 64 appenders wait for one each. The targets were 1.6 times the release for both. **They are missed.** With [the parallel marker](parallel-marker.md) and the group commit, an idle machine gave 1.13 times the release for appends, 0.92 for small files and 1.0 in one directory. With all changes below, and entries cached in the kernel, two runs there gave 19,200 and 20,400 appends/s, 2,196 and 2,251 files/s, and 641 and 617 in one directory. Earlier runs of the release gave 15,700, 2,067 and 582.
 
-All other figures here are from a machine that was shared, with a load of 30 to 300 on 32 cores. Alternating runs of one binary differed by a factor of two, so the changes were chosen by counts and traces.
+Figures not from that machine are from one that was shared, with a load of 30 to 300 on 32 cores. Alternating runs of one binary differed by a factor of two, so the changes were chosen by counts and traces.
 
 ## Changes
 
@@ -37,8 +37,9 @@ A trace of the system calls shows one thread running the reader, the handler, th
 
 `tar -x` of 217 files as root makes 1,526 commits and 95 records for 1,589 calls that change something, and `rm -r` 245 commits for 242. Each such call must be durable when it returns, so only a faster commit helps them. In one pair of runs they took 24.4 and 5.9 s, against 32.5 and 5.9 s for the release.
 
-## Not built
+## Not kept
 
+- **Sixteen idle FUSE readers after a short write.** 20,900 and 18,300 appends/s on the idle machine, which is no gain.
 - **Caching values with short data for apply.** Access records have no data, so they are cached already. Lookups are about as large a part of apply with one writer as with 32, so the misses are probably new keys.
 - **No mapping inode for a write-only CREATE.** The kernel fails that open with `EIO` if another thread's passthrough open of the new name overtakes it.
 - **Decoding a command and reading its keys while it replicates.** By the profiles it would save 65 to 130 µs per commit.

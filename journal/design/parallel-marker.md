@@ -15,11 +15,26 @@ A test program with three concurrent writers on one ext4 disk without a journal.
 | Then the external rename and the directory's `fsync` | 617 / 745 | The former design |
 | Then an overwritten block and the rename | 523 / 664 | Kept for large frames |
 | **A copy of the frame and the rename, in parallel** | 412 / 516 | Chosen |
-| Both writes, and one `fdatasync` | 389 / 480 | Needs one device, and a filesystem that overwrites in place |
+| Both writes, and one `fdatasync` | 389 / 480 | Rejected: see below |
 
 The copy removes the ambiguity, because a start need not know which of the two has happened: it puts frame N back into the log. A rollback of more than that frame fences as before.
 
 Skipping the sync when the marker directory is on the data disk would gain 170 µs more, in the benchmark's own setup. It was rejected: a restore of files from just before a power loss would go unnoticed.
+
+## Under load
+
+On an idle machine, this raised the 4 KiB write from 1.06 to 1.2 times the release, and small files not at all. Other changes landed between those runs. I had measured one sync at a time, but six busy nodes saturate one disk, and each `fdatasync` then waits for the flushes of the others. Medians in µs of six writers in a loop, in two runs on a shared machine:
+
+| Variant | First run | Second run |
+|---|---|---|
+| The log and the internal rename | 1,937 | 960 |
+| The former design | 4,548 | 2,824 |
+| An overwritten block afterwards | 4,951 | 2,485 |
+| A copy in parallel | 3,571 | 1,882 |
+| The same, with both syncs started together | | 2,090 |
+| Both writes in parallel, and one `fdatasync` | 2,652 | 1,647 |
+
+The last was built for a marker on the log's own ext4 filesystem, and rejected. No interface promises that the sync of one file covers another, so it needs a detection of the filesystem and a fallback. A crash test can only model that flush, and the recommended setup with two disks gains nothing.
 
 ## Details
 
