@@ -35,3 +35,19 @@ Each of five protections was removed in turn (the check in GETATTR, the owner, t
 ## Costs
 
 After a change of a cached entry, the calls through its parent wait for up to 30 ms, at most once per second. A caller that gets no processor between a reply and its use delays them as long. The timeout is 10 ms instead of the proposed 20, to shorten that wait. A directory needs 16 lookups without a local change in it, so `rm -r` and a temporary directory that is filled and renamed normally do not wait.
+
+## Measurements
+
+Before and after this change and those of [small-file-reads.md](small-file-reads.md). Only the grants change the FUSE requests. The times are medians of five alternating runs at a load average above 100, so they show little. MooseFS has its default caches, which can be stale for a second.
+
+| Case | GETATTR | LOOKUP | Before | After | MooseFS |
+|---|---|---|---|---|---|
+| `import numpy` (1.24), repeated | 3,286 | 2,642 to 812 | 1.18 s | 1.21 s | 0.48 s |
+| `git status` of this repository | 12,495 | 9,813 to 4,400 | 1.10 s | 1.23 s | 0.41 s |
+| `du` of numpy | 3,654 | 1,753, unchanged | 0.79 s | 0.76 s | 0.10 s |
+| `bench stat`; the counts include its creates | 67,395 | 51,339 to 19,511 | 17,000/s | 18,600/s | |
+
+- Two other comparisons of `bench stat` gave 1.27 and 1.28 times. **On an idle machine it did not move** with the grants alone (22,800/s, then 21,500 to 25,500), and `ls -l` of 5,000 files went from 1.41 s to 1.03 to 1.26 s. The cause was not found. A trace on the loaded machine had about 9% of a worker's time in round trips, and 6% in waits for mutexes, mostly that of the lease cache. The check of 16 grants takes that mutex 64 times. The next step is a count of LOOKUP requests and a trace on the idle machine.
+- **MooseFS is not reached.** Each directory of each path still costs a GETATTR, and only cached attributes, which are stale after a pause, would remove it. `du` uses descriptors and looks each name up once, so no grant helps it.
+- For 5 s after a change of a directory, each `stat` through it inspected its caller's path instead of taking a lease. One attempt at a lease after 64 inspections took that from 16% to 6% of the mount's CPU time in `ls -l`, and the total from 6.0 to 5.3 s.
+- Four readers made 80,190 calls during 222 exchanges of their directories and 38 `SIGSTOP` pauses of their mount, with no stale answer and no error.
