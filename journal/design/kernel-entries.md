@@ -47,7 +47,7 @@ Before and after this change and those of [small-file-reads.md](small-file-reads
 | `du` of numpy | 3,654 | 1,753, unchanged | 0.79 s | 0.76 s | 0.10 s |
 | `bench stat`; the counts include its creates | 67,395 | 51,339 to 19,511 | 17,000/s | 18,600/s | |
 
-- Two other comparisons of `bench stat` gave 1.27 and 1.28 times. **On an idle machine it did not move** with the grants alone (22,800/s, then 21,500 to 25,500), and `ls -l` of 5,000 files went from 1.41 s to 1.03 to 1.26 s. The cause was not found. A trace on the loaded machine had about 9% of a worker's time in round trips, and 6% in waits for mutexes, mostly that of the lease cache. The check of 16 grants takes that mutex 64 times. The next step is a count of LOOKUP requests and a trace on the idle machine.
+- Two other comparisons of `bench stat` gave 1.27 and 1.28 times. **On an idle machine it did not move** with the grants alone (22,800/s, then 21,500 to 25,500), and `ls -l` of 5,000 files went from 1.41 s to 1.03 to 1.26 s. The cause was not found. A trace on the loaded machine had about 30% of a worker's time in the writes of replies, 9% in round trips, 1% in granting, and 6% in waits for mutexes, mostly that of the lease cache. The check of 16 grants takes that mutex 64 times. The next step is a count of LOOKUP requests and a trace on the idle machine.
 - **MooseFS is not reached.** Each directory of each path still costs a GETATTR, and only cached attributes, which are stale after a pause, would remove it. `du` uses descriptors and looks each name up once, so no grant helps it.
 - For 5 s after a change of a directory, each `stat` through it inspected its caller's path instead of taking a lease. One attempt at a lease after 64 inspections took that from 16% to 6% of the mount's CPU time in `ls -l`, and the total from 6.0 to 5.3 s.
 - Four readers made 80,190 calls during 222 exchanges of their directories and 38 `SIGSTOP` pauses of their mount, with no stale answer and no error.
