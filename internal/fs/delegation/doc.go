@@ -41,6 +41,7 @@
 //     The leader sets that buffer limit at the grant, and may raise it at a checkpoint.
 //  9. Slowness delays a write, and never moves it to the ordinary path. A delegation ends only
 //     for a conflict, a failure, a lack of space, or idleTimeout without a write in progress.
+//     Concurrent long writes bypass the logs, because staging them costs fewer bytes (long_writes.go).
 //
 // # Lock order
 //

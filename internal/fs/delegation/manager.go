@@ -50,7 +50,8 @@ type Manager struct {
 	// holders has a key for each *holder that has not ended.
 	holders sync.Map
 
-	counters counters
+	counters   counters
+	longWrites longWriteTracker
 	// checkpointTime is when a holder last committed records.
 	checkpointTime atomic.Pointer[time.Time]
 	// hasShortStreams reports that the last log did not pay for its requests. New streams then open none in advance.

@@ -71,7 +71,8 @@ func (m *Manager) NewStream(inode uint64) *Stream {
 // Write has the effect of writer.Write, and returns the resulting size. The operations of request may
 // only test or clear the privilege bits, set-group-ID and capabilities and, if lockSessionID is not 0, test the pin of that session.
 func (s *Stream) Write(ctx context.Context, writer *content.Writer, request content.WriteRequest, lockSessionID uint64) (int64, error) {
-	isSmall := request.Length <= maxRecordLength
+	isSmall := s.manager.longWrites.beginWrite(request.Length)
+	defer s.manager.longWrites.endWrite(request.Length)
 	held, err := s.waitForHolder(ctx, isSmall)
 	if err != nil {
 		return 0, err
