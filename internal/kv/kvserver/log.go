@@ -22,7 +22,7 @@ func (s *Store) loadLogs(config *replication.Config, isFirstStart bool) (err err
 		Engine:            s.engine,
 		IsCopy:            config.RequiresAllPeers,
 		IsFirstStart:      isFirstStart,
-		SyncWrites:        func() error { return s.host.SyncWrites() },
+		PrepareSync:       func() func() error { return s.host.PrepareSync() },
 		GetAvailableBytes: func() int64 { return int64(s.payloads.GetUsage().GetRowBytes()) },
 	})
 	config.MoveOldRecords = s.logs.MoveOldRecords

@@ -21,8 +21,8 @@ type admittedAppends struct {
 	delivery flowcontrol.Delivery
 }
 
-// handleAppendLogs stores the records of all calls with one engine batch and one sync.
-func (s *Store) handleAppendLogs(calls []*appendCall) {
+// handleAppendLogs stores the records of all calls with one engine batch. The next sync covers them, whoever starts it.
+func (s *Store) handleAppendLogs(calls []*appendCall) rpc.BatchCompletion {
 	admittedCalls := make([]admittedAppends, 0, len(calls))
 	appends := make([]recordlog.Append, 0, len(calls))
 	for _, call := range calls {
@@ -32,15 +32,18 @@ func (s *Store) handleAppendLogs(calls []*appendCall) {
 		}
 	}
 	if len(admittedCalls) == 0 {
-		return
+		return rpc.BatchCompletion{}
 	}
-	replies, err := s.logs.AppendRecords(appends, s.clock.getRequestLimit())
-	for _, admitted := range admittedCalls {
-		if admitted.call.Err = err; err == nil {
-			admitted.response.Replies, replies = replies[:len(admitted.appends)], replies[len(admitted.appends):]
+	pending := s.logs.AppendRecords(appends, s.clock.getRequestLimit())
+	return rpc.BatchCompletion{IsReady: pending.IsDurable, Complete: func() {
+		replies, err := pending.WaitForReplies()
+		for _, admitted := range admittedCalls {
+			if admitted.call.Err = err; err == nil {
+				admitted.response.Replies, replies = replies[:len(admitted.appends)], replies[len(admitted.appends):]
+			}
+			s.finishAppends(admitted)
 		}
-		s.finishAppends(admitted)
-	}
+	}}
 }
 
 // admitAppends must be followed by finishAppends unless it fails.

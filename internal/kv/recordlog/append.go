@@ -8,6 +8,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
 const (
@@ -47,22 +48,40 @@ func VerifyAppends(requested []*wire.LogAppend, attachment []byte) ([]Append, er
 	return appends, nil
 }
 
-// AppendRecords stores the records of appends, and returns a reply for each once they are
-// durable. A record above maxTimestamp is refused. The reply for a log without a row is UNKNOWN.
-func (s *Store) AppendRecords(appends []Append, maxTimestamp int64) ([]*wire.LogReply, error) {
-	replies := s.writeAppends(appends, maxTimestamp, s.config.GetAvailableBytes() > 0)
-	if err := s.config.SyncWrites(); err != nil {
+// PendingAppends are appends whose records are in the engine's log, so that its next sync covers them.
+type PendingAppends struct {
+	store   *Store
+	appends []Append
+	replies []*wire.LogReply
+	// syncWrites waits for at most logEnd.
+	syncWrites func() error
+	logEnd     wal.Position
+}
+
+// IsDurable reports that WaitForReplies would return without waiting for the disk.
+func (p *PendingAppends) IsDurable() bool { return p.store.config.Engine.IsSyncedTo(p.logEnd) }
+
+// WaitForReplies returns a reply for each append, once the records are durable. The reply for a log without a row is UNKNOWN.
+func (p *PendingAppends) WaitForReplies() ([]*wire.LogReply, error) {
+	if err := p.syncWrites(); err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index, reply := range replies {
-		log := s.logs[appends[index].Log.GetKey()]
+	p.store.mutex.Lock()
+	defer p.store.mutex.Unlock()
+	for index, reply := range p.replies {
+		log := p.store.logs[p.appends[index].Log.GetKey()]
 		if log != nil && reply.Tail != nil && reply.Tail.Sequence >= log.acknowledgedTail.GetSequence() {
 			log.acknowledgedTail = reply.Tail
 		}
 	}
-	return replies, nil
+	return p.replies, nil
+}
+
+// AppendRecords stores the records of appends, without waiting for their sync. A record above maxTimestamp is refused.
+func (s *Store) AppendRecords(appends []Append, maxTimestamp int64) *PendingAppends {
+	replies := s.writeAppends(appends, maxTimestamp, s.config.GetAvailableBytes() > 0)
+	syncWrites := s.config.PrepareSync()
+	return &PendingAppends{store: s, appends: appends, replies: replies, syncWrites: syncWrites, logEnd: s.config.Engine.GetLogEnd()}
 }
 
 func (s *Store) writeAppends(appends []Append, maxTimestamp int64, hasSpace bool) []*wire.LogReply {

@@ -45,7 +45,8 @@ func (s *Store) FenceLog(key wire.LogKey, afterSequence uint64) (*wire.LogReply,
 		return reply, nil
 	}
 	defer s.endRead(read)
-	if err := s.config.SyncWrites(); err != nil {
+	syncWrites := s.config.PrepareSync()
+	if err := syncWrites(); err != nil {
 		return nil, err
 	}
 	var readers errgroup.Group

@@ -21,7 +21,7 @@ func TestOldRecordsOnFullDiskTakeNoFurtherSpace(t *testing.T) {
 	openStore := func() (*engine.Engine, *recordlog.Store) {
 		db, err := engine.Open(config)
 		require.NoError(t, err)
-		store, err := recordlog.Open(recordlog.Config{Engine: db, IsFirstStart: true, SyncWrites: db.Sync, GetAvailableBytes: func() int64 { return availableBytes }})
+		store, err := recordlog.Open(recordlog.Config{Engine: db, IsFirstStart: true, PrepareSync: func() func() error { return db.Sync }, GetAvailableBytes: func() int64 { return availableBytes }})
 		require.NoError(t, err)
 		return db, store
 	}
@@ -35,7 +35,7 @@ func TestOldRecordsOnFullDiskTakeNoFurtherSpace(t *testing.T) {
 		header := &wire.LogRecord{Sequence: uint64(index + 1), Checksum: wire.ComputeChecksum(content)}
 		appends, err := recordlog.VerifyAppends([]*wire.LogAppend{{Log: log, Headers: []*wire.LogRecord{header}, DataLengths: []uint32{recordBytes}}}, content)
 		require.NoError(t, err)
-		_, err = store.AppendRecords(appends, 0)
+		_, err = store.AppendRecords(appends, 0).WaitForReplies()
 		require.NoError(t, err)
 		for range 8 {
 			_, err = db.Attach(content) // These stand for the dropped records of other logs.

@@ -23,8 +23,8 @@ type Config struct {
 	IsCopy bool
 	// IsFirstStart reports that no earlier process has had the node ID, so no log predates the start.
 	IsFirstStart bool
-	// SyncWrites makes the engine's earlier writes durable, and advances the node's write counter.
-	SyncWrites func() error
+	// PrepareSync advances the node's write counter. syncWrites makes the counter and the engine's earlier writes durable.
+	PrepareSync func() (syncWrites func() error)
 	// GetAvailableBytes returns the free space of the disk, without its reserve.
 	GetAvailableBytes func() int64
 }

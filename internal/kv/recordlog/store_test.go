@@ -18,7 +18,7 @@ func TestDroppedLogRefusesRecordsWhenItsKeyReturns(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, db.Close()) }()
 	openStore := func() *recordlog.Store {
-		store, err := recordlog.Open(recordlog.Config{Engine: db, SyncWrites: db.Sync, GetAvailableBytes: func() int64 { return 1 << 30 }})
+		store, err := recordlog.Open(recordlog.Config{Engine: db, PrepareSync: func() func() error { return db.Sync }, GetAvailableBytes: func() int64 { return 1 << 30 }})
 		require.NoError(t, err)
 		store.EndCatchUp()
 		return store
@@ -37,7 +37,7 @@ func TestDroppedLogRefusesRecordsWhenItsKeyReturns(t *testing.T) {
 		store.AdmitLog(log)
 		appends, err := recordlog.VerifyAppends([]*wire.LogAppend{{Log: log, Headers: []*wire.LogRecord{{Sequence: 1}}, DataLengths: []uint32{0}}}, nil)
 		require.NoError(t, err)
-		replies, err := store.AppendRecords(appends, 0)
+		replies, err := store.AppendRecords(appends, 0).WaitForReplies()
 		require.NoError(t, err)
 		require.Equal(t, expectedStatus, replies[0].Status)
 	}

@@ -7,29 +7,34 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 )
 
-// fullBatchBytes of attachments start a batch without waiting for the running ones, so that copying them overlaps with those batches.
-const fullBatchBytes = 512 << 10
-
 // BatchedCall is one of the calls that the handler of HandleBatches answers together.
 type BatchedCall[T any] struct {
 	Request *T
-	// Attachment is borrowed until the handler returns.
+	// Attachment is borrowed until the batch is complete.
 	Attachment  *buffer.Buffer
 	ArrivalTime time.Time
 
-	// The handler sets Response or Err.
+	// The handler or its BatchCompletion sets Response or Err.
 	Response Message
 	Err      error
 
 	call *serverCall
 }
 
+// BatchCompletion is the part of a batch's work that may wait. The zero value means that there is none.
+type BatchCompletion struct {
+	Complete func()
+	// IsReady reports whether Complete would not wait. It must not block.
+	IsReady func() bool
+}
+
 // HandleBatches registers a handler of method whose calls share a cost, such as a sync. It panics if method.ID is in use.
 //
-// A call starts at once if no batch is running. Otherwise it joins the next batch, with the calls of all other clients. A batch
-// costs one goroutine and one write for each connection. The handler sees no cancellation, so it must not wait for a client.
-func HandleBatches[T any, P messagePointer[T]](server *Server, method Method, handler func([]*BatchedCall[T])) {
-	handleBatch := func(calls []*serverCall) {
+// One handler runs at a time, with the calls of all clients that have arrived since the previous one began. It does not wait
+// for earlier completions, which run in order. The responses of all ready completions share one write on each connection.
+// Neither step sees a cancellation, so neither may wait for a client.
+func HandleBatches[T any, P messagePointer[T]](server *Server, method Method, handler func([]*BatchedCall[T]) BatchCompletion) {
+	handleBatch := func(calls []*serverCall) pendingBatch {
 		batch := make([]*BatchedCall[T], 0, len(calls))
 		for _, call := range calls {
 			if request, err := decodeRequest[T, P](call, server, call.body.message); err != nil {
@@ -38,51 +43,94 @@ func HandleBatches[T any, P messagePointer[T]](server *Server, method Method, ha
 				batch = append(batch, &BatchedCall[T]{Request: request, Attachment: call.body.attachment, ArrivalTime: call.arrivalTime, call: call})
 			}
 		}
-		if len(batch) > 0 {
-			handler(batch)
-		}
-		for _, handled := range batch {
-			handled.call.enqueueResult(handled.Response, nil, handled.Err)
-		}
+		return pendingBatch{calls: calls, completion: handler(batch), enqueueResults: func() {
+			for _, handled := range batch {
+				handled.call.enqueueResult(handled.Response, nil, handled.Err)
+			}
+		}}
 	}
 	server.registerHandler(&methodHandler{method: method, batcher: &callBatcher{server: server, handleBatch: handleBatch}})
 }
 
-// callBatcher joins the calls of one method. It is safe for concurrent use.
+// pendingBatch is a batch whose handler has returned.
+type pendingBatch struct {
+	calls          []*serverCall
+	completion     BatchCompletion
+	enqueueResults func()
+}
+
+func (p pendingBatch) isReady() bool { return p.completion.Complete == nil || p.completion.IsReady() }
+
+func (p pendingBatch) completeCalls() {
+	if p.completion.Complete != nil {
+		p.completion.Complete()
+	}
+	p.enqueueResults()
+}
+
+// callBatcher joins the calls of one method. A call that meets no other stays on one worker. It is safe for concurrent use.
 type callBatcher struct {
 	server      *Server
-	handleBatch func([]*serverCall)
+	handleBatch func([]*serverCall) pendingBatch
 
 	mutex sync.Mutex
-	// waitingCalls is empty while runningCount is 0. Their attachments have waitingBytes.
-	waitingCalls []*serverCall
-	waitingBytes int
-	runningCount int
+	// waitingCalls is empty unless isHandling, and pendingBatches unless isCompleting.
+	waitingCalls             []*serverCall
+	pendingBatches           []pendingBatch
+	isHandling, isCompleting bool
 }
 
 func (b *callBatcher) addCall(call *serverCall) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.waitingCalls, b.waitingBytes = append(b.waitingCalls, call), b.waitingBytes+int(call.header.attachmentBytes)
-	if b.runningCount == 0 || b.waitingBytes >= fullBatchBytes {
-		b.startBatchLocked()
+	if b.waitingCalls = append(b.waitingCalls, call); !b.isHandling {
+		b.isHandling = true
+		b.startStep(b.handleWaitingCalls)
 	}
 }
 
-func (b *callBatcher) startBatchLocked() {
-	firstCall := b.waitingCalls[0]
-	firstCall.batch, b.waitingCalls, b.waitingBytes = b.waitingCalls, nil, 0
-	b.runningCount++
-	b.server.goroutines.Add(1) // The batch may start another, which must precede the end of the server's workers.
-	b.server.startCall(firstCall)
+// startStep counts step as a goroutine of the server, because it may start another task.
+func (b *callBatcher) startStep(step func()) {
+	b.server.goroutines.Add(1)
+	b.server.startTask(func() {
+		defer b.server.goroutines.Done()
+		step()
+	})
 }
 
-func (b *callBatcher) runBatch(calls []*serverCall) {
-	defer b.server.goroutines.Done()
-	b.handleBatch(calls)
+func (b *callBatcher) handleWaitingCalls() {
 	b.mutex.Lock()
-	if b.runningCount--; len(b.waitingCalls) > 0 {
-		b.startBatchLocked()
+	calls := b.waitingCalls
+	b.waitingCalls = nil
+	b.mutex.Unlock()
+	batch := b.handleBatch(calls)
+
+	b.mutex.Lock()
+	wasCompleting := b.isCompleting
+	b.pendingBatches, b.isCompleting = append(b.pendingBatches, batch), true
+	if b.isHandling = len(b.waitingCalls) > 0; b.isHandling {
+		b.startStep(b.handleWaitingCalls)
+	}
+	b.mutex.Unlock()
+	if !wasCompleting {
+		b.completeBatches()
+	}
+}
+
+// completeBatches waits for the oldest pending batch, and answers it with those that are then ready.
+func (b *callBatcher) completeBatches() {
+	var calls []*serverCall
+	b.mutex.Lock()
+	for len(b.pendingBatches) > 0 && (calls == nil || b.pendingBatches[0].isReady()) {
+		batch := b.pendingBatches[0]
+		b.pendingBatches[0], b.pendingBatches = pendingBatch{}, b.pendingBatches[1:]
+		b.mutex.Unlock()
+		batch.completeCalls()
+		calls = append(calls, batch.calls...)
+		b.mutex.Lock()
+	}
+	if b.isCompleting = len(b.pendingBatches) > 0; b.isCompleting {
+		b.startStep(b.completeBatches)
 	}
 	b.mutex.Unlock()
 	for _, call := range calls {

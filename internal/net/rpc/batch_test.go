@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,7 @@ import (
 // the result, and then waits for f.server.release.
 func handleBatches(f *fixture) <-chan int {
 	batchLengths := make(chan int, 16)
-	rpc.HandleBatches(f.server.Server, methodCustom, func(calls []*rpc.BatchedCall[wire.Value]) {
+	rpc.HandleBatches(f.server.Server, methodCustom, func(calls []*rpc.BatchedCall[wire.Value]) rpc.BatchCompletion {
 		batchLengths <- len(calls)
 		<-f.server.release
 		for _, call := range calls {
@@ -24,6 +25,7 @@ func handleBatches(f *fixture) <-chan int {
 				call.Err = errors.New("negative timestamp")
 			}
 		}
+		return rpc.BatchCompletion{}
 	})
 	return batchLengths
 }
@@ -50,18 +52,26 @@ func TestCallsThatArriveDuringABatchShareTheNext(t *testing.T) {
 	})
 }
 
-func TestLargeAttachmentDoesNotWaitForTheRunningBatch(t *testing.T) {
+func TestCompletionDelaysNoHandlerAndNoEarlierResponse(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		batchLengths := handleBatches(f)
-		first := f.startCall(t.Context(), methodCustom, nil, nil)
-		<-batchLengths
-		attachment := allocateRandomBuffer(1 << 20)
-		defer attachment.Release()
-		large := f.startCall(t.Context(), methodCustom, nil, attachment)
+		completions := make(chan context.CancelFunc, 1)
+		rpc.HandleBatches(f.server.Server, methodCustom, func([]*rpc.BatchedCall[wire.Value]) rpc.BatchCompletion {
+			pending, makeReady := context.WithCancel(t.Context())
+			completions <- makeReady
+			return rpc.BatchCompletion{IsReady: func() bool { return pending.Err() != nil }, Complete: func() { <-pending.Done() }}
+		})
+		var results [3]<-chan error
+		var makeReady [3]context.CancelFunc
+		for index := range results {
+			results[index] = f.startCall(t.Context(), methodCustom, nil, nil)
+			makeReady[index] = <-completions
+		}
+		makeReady[1]()
+		makeReady[0]()
 		advanceTime(time.Second)
-		require.Len(t, batchLengths, 1)
-		close(f.server.release)
-		require.NoError(t, errors.Join(<-first, <-large))
+		require.Equal(t, []int{1, 1, 0}, []int{len(results[0]), len(results[1]), len(results[2])})
+		makeReady[2]()
+		require.NoError(t, errors.Join(<-results[0], <-results[1], <-results[2]))
 	})
 }
 

@@ -72,7 +72,7 @@ type Server struct {
 	goroutines sync.WaitGroup
 
 	// idleWorkers is unbuffered, so a send succeeds only if a worker waits. It is closed in Close.
-	idleWorkers     chan *serverCall
+	idleWorkers     chan func()
 	idleWorkerCount atomic.Int32
 	workers         sync.WaitGroup
 	closeOnce       sync.Once
@@ -100,7 +100,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 		readerBudgets:     newClassBudgets(restrictedMessageBytes),
 		enrollmentBudgets: newClassBudgets(restrictedMessageBytes),
 		readerQuotas:      quotaTable{quotas: map[certificate.ID]*clientQuota{}},
-		idleWorkers:       make(chan *serverCall),
+		idleWorkers:       make(chan func()),
 		connections:       map[*serverConnection]struct{}{},
 	}
 	if config.Credential != nil {
@@ -186,21 +186,21 @@ func (s *Server) listConnections() []*serverConnection {
 	return slices.Collect(maps.Keys(s.connections))
 }
 
-// startCall runs call on an idle worker, or on a new one. It never waits.
-func (s *Server) startCall(call *serverCall) {
+// startTask runs task on an idle worker, or on a new one. It never waits. The caller must be counted in s.goroutines.
+func (s *Server) startTask(task func()) {
 	select {
-	case s.idleWorkers <- call:
+	case s.idleWorkers <- task:
 	default:
-		s.workers.Go(func() { s.runWorker(call) })
+		s.workers.Go(func() { s.runWorker(task) })
 	}
 }
 
-func (s *Server) runWorker(call *serverCall) {
-	for call != nil {
-		call.execute()
-		call = nil
+func (s *Server) runWorker(task func()) {
+	for task != nil {
+		task()
+		task = nil
 		if s.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
-			call = <-s.idleWorkers
+			task = <-s.idleWorkers
 		}
 		s.idleWorkerCount.Add(-1)
 	}

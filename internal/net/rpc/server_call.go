@@ -18,8 +18,6 @@ type serverCall struct {
 	header      frameHeader
 	body        frameBody
 	arrivalTime time.Time
-	// batch is set in the first call of a batch, and includes it.
-	batch []*serverCall
 
 	isAttachmentReleased atomic.Bool
 	// responseBytes is the length that the handler has reserved for its response.
@@ -82,10 +80,6 @@ func (c *serverCall) releaseReservations() {
 }
 
 func (c *serverCall) execute() {
-	if c.batch != nil {
-		c.handler.batcher.runBatch(c.batch)
-		return
-	}
 	c.enqueueResult(c.handler.handleCall(c, c.body.message, c.body.attachment))
 	c.connection.writer.flush()
 }

@@ -211,7 +211,7 @@ func (c *serverConnection) receiveRequest(header frameHeader) error {
 	if call.arrivalTime = time.Now(); handler.batcher != nil {
 		handler.batcher.addCall(call)
 	} else {
-		c.server.startCall(call)
+		c.server.startTask(call.execute)
 	}
 	return nil
 }

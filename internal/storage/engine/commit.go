@@ -108,6 +108,11 @@ func (e *Engine) GetLogEnd() wal.Position {
 	return e.log.GetEnd()
 }
 
+// IsSyncedTo reports whether SyncTo(end) would return without waiting.
+func (e *Engine) IsSyncedTo(end wal.Position) bool {
+	return e.log.GetDurableEnd() >= end
+}
+
 // SyncTo makes everything before end durable. After an error the caller must stop the node.
 func (e *Engine) SyncTo(end wal.Position) error {
 	return e.log.SyncTo(end)
