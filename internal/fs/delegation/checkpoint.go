@@ -65,7 +65,8 @@ func (h *holder) run(ctx context.Context) {
 	}
 	m.kv.RemoveHolder(h)
 	if nextLog == nil {
-		h.stream.removeHolder(err == nil && !committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
+		// A revocation may come from a snapshot. After one for a conflict, the leader's refusals make the stream back off.
+		h.stream.removeHolder(!committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
 	}
 	close(h.ended)
 }

@@ -278,9 +278,9 @@ func TestSnapshotIncludesAllOrNoneOfAMultiEntryTransactionDuringASplit(t *testin
 func TestSnapshotIncludesDelegatedWritesAndDoesNotDelayTheNextGrant(t *testing.T) {
 	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
 		file := f.createFile("file", 100)
-		for index := range uint64(3) {
+		for index := range uint64(4) {
 			for writeCount := 0; f.fileSystem.GetDelegationCounts().Grants <= index; writeCount++ {
-				require.Less(t, writeCount, 100, "grant %d", index)
+				require.Less(t, writeCount, 20, "grant %d", index)
 				file.writeAt(len(file.expected), 100)
 			}
 			for range 100 { // After a delegation with few records, the client itself waits longer.
