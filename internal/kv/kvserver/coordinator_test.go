@@ -1,6 +1,7 @@
 package kvserver_test
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,8 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -91,4 +94,48 @@ func TestCoordinatorThatIsCutOffFromItsPeersReleasesItsClient(t *testing.T) {
 		t.Log(time.Since(start))
 		assert.Less(t, time.Since(start), 2*time.Second, "virtual time")
 	})
+}
+
+// The writer needs several groups of its anchor's range, and a stream of transactions locks each of them.
+// With a slow disk, wounding one holder after the other also takes longer than the timeout of an attempt.
+func TestWriterOfManyLockedGroupsIsNotStarved(t *testing.T) {
+	for _, syncDuration := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond} {
+		t.Run(syncDuration.String(), func(t *testing.T) {
+			var isContended atomic.Bool
+			delaySync := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isContended.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+					time.Sleep(syncDuration)
+				}
+				return nil
+			})
+			config := testcluster.Config{ConfigureNode: func(_ int, config *node.Config) { config.FS = errorfs.Wrap(config.FS, delaySync) }}
+			runCluster(t, config, 2, func(t *testing.T, cluster *testcluster.Cluster) {
+				var workers sync.WaitGroup
+				defer workers.Wait()
+				isContended.Store(true)
+				defer isContended.Store(false)
+				var deletions []*wire.Operation
+				for index := range uint64(8) {
+					client, group := cluster.NewClient(), getGroup(1)+index
+					deletions = append(deletions, kvclient.Delete(group, testKey))
+					workers.Go(func() {
+						for isContended.Load() {
+							_, err := commit(t.Context(), client, kvclient.Delete(getGroup(0)+1+index, testKey), kvclient.Check(group, testKey, kvclient.IsAbsent()))
+							assert.NoError(t, err)
+						}
+					})
+					time.Sleep(syncDuration)
+				}
+				writer := cluster.NewClient()
+				coordinated := append(slices.Clone(deletions), newAddition(0, 1))
+				for _, operations := range [][]*wire.Operation{coordinated, deletions, coordinated, deletions} {
+					time.Sleep(5 * syncDuration)
+					startTime := time.Now()
+					requireCommit(t, writer, operations...)
+					t.Log(time.Since(startTime))
+					require.Less(t, time.Since(startTime), 150*syncDuration, "virtual time")
+				}
+			})
+		})
+	}
 }

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/net/detector"
@@ -36,22 +38,49 @@ type lockWaiter struct {
 	lockHolderID *wire.RequestID
 	// prepare is nil unless the waiter is a prepare.
 	prepare *wire.PrepareRequest
-	// queued is nil until the first wait.
-	queued *queuedWaiter
+	// queued has an entry for each group on which the request has waited. With only the
+	// last, new prepares would lock one group again while the request waits for another.
+	queued map[uint64]*queuedWaiter
+	// maxQueuedCount is the highest length of queued. Each rise restarts the request's timeouts, which its groups therefore bound.
+	maxQueuedCount int
 }
 
 func (w *lockWaiter) finish() {
-	if w.queued != nil {
-		w.server.waiters.removeWaiter(w.queued)
+	for _, queued := range w.queued {
+		w.server.waiters.removeWaiter(queued)
+	}
+	w.queued = nil
+}
+
+// joinQueues adds the group of lock to w.queued, and gives all entries the priority of the wait for lock.
+func (w *lockWaiter) joinQueues(ctx context.Context, lock *machine.Lock) {
+	queued := map[uint64]*queuedWaiter{lock.Group: nil}
+	maps.Copy(queued, w.queued)
+	for group := range queued {
+		queued[group] = w.server.waiters.addWaiter(group, cmp.Or(w.lockHolderID, lock.Prepare.RequestId), w.lockHolderID != nil)
+	}
+	w.finish()
+	w.queued = queued
+	if len(queued) > max(w.maxQueuedCount, 1) {
+		w.maxQueuedCount = len(queued)
+		clock.RecordProgress(ctx)
+	}
+}
+
+// leaveOtherQueues removes all entries of w.queued except the one of group.
+func (w *lockWaiter) leaveOtherQueues(group uint64) {
+	for otherGroup, queued := range w.queued {
+		if otherGroup != group {
+			w.server.waiters.removeWaiter(queued)
+			delete(w.queued, otherGroup)
+		}
 	}
 }
 
 // waitForLock returns when lock may be gone, or when it is time to look again.
 func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error {
 	defer slowlog.BeginStep().End(ctx, "wait for a lock")
-	queued := w.server.waiters.addWaiter(lock.Group, cmp.Or(w.lockHolderID, lock.Prepare.RequestId), w.lockHolderID != nil)
-	w.finish()
-	w.queued = queued
+	w.joinQueues(ctx, lock)
 	waiterID := cmp.Or(w.lockHolderID, youngestRequestID)
 	select {
 	case <-lock.Released():
@@ -77,6 +106,9 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 	}()
 	if err := w.server.store.pushLock(pushContext, lock, waiterID); pushContext.Err() == nil {
 		return err
+	}
+	if errors.Is(pushContext.Err(), context.DeadlineExceeded) {
+		w.leaveOtherQueues(lock.Group) // A lock whose anchor is unavailable must block no further group.
 	}
 	return ctx.Err()
 }

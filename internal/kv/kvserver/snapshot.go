@@ -50,6 +50,7 @@ func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func()
 		if err != nil || conflict == nil {
 			return timestamp, err
 		}
+		waiter.leaveOtherQueues(conflict.Group) // A scan must not delay the prepares of every group that it has passed.
 		if err := waiter.waitForLock(ctx, conflict); err != nil {
 			return 0, err
 		}
