@@ -157,6 +157,22 @@ func TestGateFailsOnlyACopyThatWouldReportAnOutdatedEnd(t *testing.T) {
 	requireContent(t, file.path+".copy", []byte("OLDnew"))
 }
 
+// A write raises the cached size before it returns, so the next copy of its thread cannot use the outdated size.
+func TestGateAdmitsACopyOfBytesThatItsThreadHasWritten(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var destination int
+	file, source := startOutdatedFile(t, unix.O_RDWR, func(file *remoteFile, _ int) {
+		destination = openFile(t, file.path+".copy", unix.O_RDWR|unix.O_CREAT)
+	})
+	file.cluster.Heal()
+	writeAt(t, source, []byte("written"), int64(len("old")))
+	length, err := unix.CopyFileRange(source, new(int64(len("old"))), destination, new(int64), 100, 0)
+	require.NoError(t, err)
+	require.Equal(t, len("written"), length)
+	requireContent(t, file.path+".copy", []byte("written"))
+}
+
 // The cached size, from which the kernel derives both, is one that the file has had (K21, T25).
 func TestIsolatedMountReportsNoInflatedLengthOrPosition(t *testing.T) {
 	for _, length := range []int{5, 2*mebibyte + 5} {

@@ -174,6 +174,7 @@ func (c *Cache) admitRaiseLocked(ctx context.Context, threadID uint32, target go
 	}
 	isObservable := c.maxSize < target.endOffset
 	c.allowSizeLocked(target.endOffset)
+	c.recordThreadRaiseLocked(threadID, target.endOffset)
 	if raise := &c.unappliedRaise; raise.size == 0 {
 		*raise = unappliedRaise{threadID: threadID, size: target.endOffset, loweringCount: c.loweringCount}
 	} else if raise.size = max(raise.size, target.endOffset); raise.threadID != threadID {

@@ -34,9 +34,32 @@ type gateState struct {
 	refreshTime                 time.Time
 	// minSizesByThread has the threads that have had an event since then, and a bound of the cached size for their next call.
 	minSizesByThread map[uint32]int64
+	lastRaise        threadRaise
 	// storeFollowerCount is positive while the cached pages may lack the stores to a mapping. isFollowingStores lasts until their drop begins.
 	storeFollowerCount int
 	isFollowingStores  bool
+}
+
+// threadRaise bounds the cached size that the calls of threadID see after its own change, while the cache has loweringCount.
+type threadRaise struct {
+	threadID      uint32
+	size          int64
+	loweringCount int
+}
+
+// getRaisedSizeLocked returns the size to which the changes of threadID have certainly raised the cached size, or 0.
+func (c *Cache) getRaisedSizeLocked(threadID uint32) int64 {
+	if c.lastRaise.threadID != threadID || c.lastRaise.loweringCount != c.loweringCount {
+		return 0
+	}
+	return c.lastRaise.size
+}
+
+// recordThreadRaiseLocked precedes a reply to threadID that raises the cached size to endOffset.
+func (c *Cache) recordThreadRaiseLocked(threadID uint32, endOffset int64) {
+	if threadID != 0 && len(c.answeredStats) == 0 {
+		c.lastRaise = threadRaise{threadID, max(endOffset, c.getRaisedSizeLocked(threadID)), c.loweringCount}
+	}
 }
 
 // isCurrentLocked reports whether the invariants hold without the gate.
@@ -173,7 +196,7 @@ func (c *Cache) prepareSplice(threadID uint32) error {
 func (c *Cache) checkCopy(threadID uint32) error {
 	c.mutex.Lock()
 	mayBeOutdated := c.isSizeOutdated || time.Since(c.refreshTime) <= maxEventDelay
-	outdatedSize, size := max(c.outdatedSize, c.minSizesByThread[threadID]), c.version.Length
+	outdatedSize, size := max(c.outdatedSize, c.minSizesByThread[threadID], c.getRaisedSizeLocked(threadID)), c.version.Length
 	if mayBeOutdated && threadID != 0 {
 		c.minSizesByThread[threadID] = c.minSize
 	}
