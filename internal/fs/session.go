@@ -25,7 +25,8 @@ const (
 	maxPinWait = pinDelay + 500*time.Millisecond
 )
 
-var errNotFormatted = errors.New("the cluster has no filesystem yet: the log of its first node tells what that node waits for")
+// ErrNotFormatted reports that the store answers, and that Format has yet to finish.
+var ErrNotFormatted = errors.New("the cluster has no filesystem yet: the log of its first node tells what that node waits for")
 
 // session is this client's registration in the store.
 type session struct {
@@ -78,7 +79,7 @@ func registerSession(ctx context.Context, client *kvclient.Client) (uint64, erro
 func readEpoch(ctx context.Context, client *kvclient.Client) (*wire.Value, error) {
 	epoch, err := client.Get(ctx, schema.EpochGroup, schema.EpochKey())
 	if err == nil && epoch == nil {
-		err = errNotFormatted
+		err = ErrNotFormatted
 	}
 	return epoch, err
 }

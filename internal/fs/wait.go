@@ -19,7 +19,7 @@ const formatPollInterval = 20 * time.Millisecond
 func WaitUntilFormatted(ctx context.Context, client *kvclient.Client) error {
 	for deadline := time.Now().Add(client.GetTimeout()); ; {
 		_, err := readEpoch(ctx, client)
-		if !errors.Is(err, errNotFormatted) || time.Now().After(deadline) || !clock.Sleep(ctx, formatPollInterval) {
+		if !errors.Is(err, ErrNotFormatted) || time.Now().After(deadline) || !clock.Sleep(ctx, formatPollInterval) {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ package connection
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -36,7 +37,7 @@ type Options struct {
 	MaxReadCacheBytes int64
 	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
 	OmitsSession bool
-	// OutlastsOutage makes Open wait for a majority until its context ends, instead of for one timeout.
+	// OutlastsOutage makes Open wait for a majority and a filesystem until its context ends, instead of for one timeout.
 	OutlastsOutage bool
 	// Name follows the host name in the lists of clients. It defaults to the program and its process ID.
 	Name string
@@ -58,7 +59,7 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	kvClient := kvclient.New(kvConfig)
 	var fileSystem *fs.FileSystem
 	err = fs.WaitUntilFormatted(ctx, kvClient)
-	for options.OutlastsOutage && kvclient.IsOutage(err) && ctx.Err() == nil {
+	for options.OutlastsOutage && (kvclient.IsOutage(err) || errors.Is(err, fs.ErrNotFormatted)) && ctx.Err() == nil {
 		err = fs.WaitUntilFormatted(ctx, kvClient)
 	}
 	if err == nil && !options.OmitsSession {
