@@ -84,6 +84,9 @@ func (f *FileSystem) createEntry(ctx context.Context, credentials Credentials, p
 		if entry.exists() {
 			return entry.newError(syscall.EEXIST)
 		}
+		if err := credentials.checkNewName(entry); err != nil {
+			return err
+		}
 		if access, err = a.addInode(credentials, entry.directory, template, linkCount); err != nil {
 			return err
 		}

@@ -84,11 +84,26 @@ func (a *attempt) getEntry(credentials Credentials, parent uint64, name string) 
 	return locatedEntry{Entry: decodeEntry(name, value), directory: directory}, err
 }
 
+// checkNewName treats the unlisted SnapshotDirectoryName as an entry of root, which a sticky directory protects.
+// Any user could otherwise replace the snapshots of the root directory with a tree of their own.
+func (c Credentials) checkNewName(entry locatedEntry) error {
+	if entry.Name != SnapshotDirectoryName || !c.isRestrictedIn(entry.directory) {
+		return nil
+	}
+	if err := c.checkStickyOwner(entry.directory, accessRecord{}); err != nil {
+		return entry.newError(syscall.EPERM)
+	}
+	return nil
+}
+
 // checkReplaceable checks that the caller may remove or create entry. If entry
 // exists, it must be a directory exactly if expectsDirectory is set.
 func (a *attempt) checkReplaceable(credentials Credentials, entry locatedEntry, expectsDirectory bool) error {
-	if err := credentials.checkPermission(entry.directory, MayWrite); err != nil || !entry.exists() {
+	if err := credentials.checkPermission(entry.directory, MayWrite); err != nil {
 		return err
+	}
+	if !entry.exists() {
+		return credentials.checkNewName(entry)
 	}
 	if credentials.isRestrictedIn(entry.directory) {
 		access, err := a.getAccess(entry.Inode)
