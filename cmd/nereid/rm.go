@@ -42,6 +42,9 @@ func runRemove(ctx context.Context, options removeOptions, arguments []string) e
 		if namesParent(strings.TrimRight(paths[index], "/")) {
 			return fmt.Errorf(`%q is the root or ends in "." or "..", and cannot be removed`, argument)
 		}
+		if !strings.HasPrefix(argument, clusterPrefix) { // For cp, such a path is local.
+			return fmt.Errorf("path %q must start with %q, because rm removes only files of the cluster", argument, clusterPrefix)
+		}
 	}
 	cluster, err := options.connection.connectClient(ctx)
 	if err != nil {
