@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"syscall"
 	"time"
 
@@ -25,9 +26,26 @@ type Import struct {
 	DataByOffset map[int64][]byte
 }
 
+// Replacement says which file may lose its name. The zero value allows any that is no directory.
+type Replacement struct {
+	// MaxModifyTime, if not nil, makes the call fail with EEXIST if the file was modified later.
+	MaxModifyTime *time.Time
+}
+
+func (a *attempt) checkReplacement(credentials Credentials, entry locatedEntry, replacement Replacement) error {
+	if err := a.checkReplaceable(credentials, entry, false); err != nil || !entry.exists() || replacement.MaxModifyTime == nil {
+		return err
+	}
+	isOldEnough, err := a.isStatFieldWithin(entry.Inode, schema.StatFieldModifyTime, math.MinInt64, replacement.MaxModifyTime.UnixNano())
+	if err == nil && !isOldEnough {
+		return entry.newError(syscall.EEXIST)
+	}
+	return err
+}
+
 // ImportEntry creates imported under name in one transaction, with the permission checks of the separate
-// calls. It replaces an entry that is no directory.
-func (f *FileSystem) ImportEntry(ctx context.Context, credentials Credentials, parent uint64, name string, imported Import) (attributes *Attributes, _ error) {
+// calls. It replaces an entry that replacement allows.
+func (f *FileSystem) ImportEntry(ctx context.Context, credentials Credentials, parent uint64, name string, imported Import, replacement Replacement) (attributes *Attributes, _ error) {
 	if err := imported.validate(credentials); err != nil {
 		return nil, err
 	}
@@ -38,7 +56,7 @@ func (f *FileSystem) ImportEntry(ctx context.Context, credentials Credentials, p
 			if err != nil {
 				return err
 			}
-			if err := a.checkReplaceable(credentials, entry, false); err != nil {
+			if err := a.checkReplacement(credentials, entry, replacement); err != nil {
 				return err
 			}
 			if access, err = a.addImportedInode(credentials, entry.directory, inode, imported); err != nil {
@@ -112,8 +130,8 @@ func (a *attempt) addImportedInode(credentials Credentials, directory accessReco
 	return access, nil
 }
 
-// LinkReplacing is Link that takes name from an entry that is no directory.
-func (f *FileSystem) LinkReplacing(ctx context.Context, credentials Credentials, inode, parent uint64, name string) error {
-	_, err := f.linkInode(ctx, credentials, inode, parent, name, true)
+// LinkReplacing is Link that takes name from an entry that replacement allows.
+func (f *FileSystem) LinkReplacing(ctx context.Context, credentials Credentials, inode, parent uint64, name string, replacement Replacement) error {
+	_, err := f.linkInode(ctx, credentials, inode, parent, name, true, replacement)
 	return err
 }

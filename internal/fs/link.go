@@ -13,11 +13,11 @@ import (
 // Link gives inode another name. An inode with no name can get one only if this
 // client made it with CreateUnnamed, without O_EXCL, and still has it open.
 func (f *FileSystem) Link(ctx context.Context, credentials Credentials, inode, parent uint64, name string) (*Attributes, error) {
-	return f.linkInode(ctx, credentials, inode, parent, name, false)
+	return f.linkInode(ctx, credentials, inode, parent, name, false, Replacement{})
 }
 
-// linkInode implements Link. If replaces is set, a file that has the name loses it, and there are no attributes.
-func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, inode, parent uint64, name string, replaces bool) (*Attributes, error) {
+// linkInode implements Link. If replaces is set, a file that replacement allows loses the name, and there are no attributes.
+func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, inode, parent uint64, name string, replaces bool, replacement Replacement) (*Attributes, error) {
 	var access accessRecord
 	// Only the anchor returns values. A replacement contends for the name, and only a key of the anchor can be reserved.
 	anchorGroup, addLink := parent, buildStatUpdate(inode, kvclient.AddToField(schema.StatFieldLinkCount, 1)).WithSpaceCheck()
@@ -32,7 +32,7 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		if entry.exists() && !replaces {
 			return entry.newError(syscall.EEXIST)
 		}
-		if err := a.checkReplaceable(credentials, entry, false); err != nil {
+		if err := a.checkReplacement(credentials, entry, replacement); err != nil {
 			return err
 		}
 		if access, err = a.getAccess(inode); err != nil {

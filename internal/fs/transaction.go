@@ -130,7 +130,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	if err != nil || t.destination == nil {
 		return convertFenceError(err, 0)
 	}
-	_, err = t.file.fileSystem.linkInode(ctx, t.credentials, t.file.GetInode(), t.destination.parent, t.destination.name, t.destination.replaces)
+	_, err = t.file.fileSystem.linkInode(ctx, t.credentials, t.file.GetInode(), t.destination.parent, t.destination.name, t.destination.replaces, Replacement{})
 	if err == nil {
 		t.isRetained.Store(false)
 	} else if errors.Is(err, syscall.EEXIST) {

@@ -112,9 +112,28 @@ func (d liveDirectory) listEntries(ctx context.Context) (map[string]*entry, erro
 			return nil, err
 		}
 		if listed = append(listed, page...); len(page) == 0 {
-			return describeEntries(ctx, d.FileSystem, listed[2:]) // The first two are "." and "..".
+			return d.describeNames(ctx, listed[2:]) // The first two are "." and "..".
 		}
 	}
+}
+
+// describeNames looks up each name again whose inode is gone, because a rename may have replaced it since the listing.
+func (d liveDirectory) describeNames(ctx context.Context, listed []fs.Entry) (map[string]*entry, error) {
+	entries, err := describeEntries(ctx, d.FileSystem, listed)
+	if err != nil {
+		return nil, err
+	}
+	for _, element := range listed {
+		if entries[element.Name] != nil {
+			continue
+		}
+		if found, err := d.findEntry(ctx, element.Name); err == nil {
+			entries[element.Name] = found
+		} else if !errors.Is(err, syscall.ENOENT) {
+			return nil, err
+		}
+	}
+	return entries, nil
 }
 
 func (d liveDirectory) findEntry(ctx context.Context, name string) (*entry, error) {

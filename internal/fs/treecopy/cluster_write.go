@@ -12,17 +12,17 @@ import (
 const maxTransactionWriteCount = 2048
 
 func (d liveDirectory) makeDirectory(ctx context.Context, name string) error {
-	_, err := d.FileSystem.MakeDirectory(ctx, d.Credentials, d.number, name, privateDirectoryMode)
+	_, err := d.FileSystem.MakeDirectory(ctx, d.Credentials, d.number, name, incompleteDirectoryMode)
 	return err
 }
 
-func (d liveDirectory) createEntry(ctx context.Context, name string, expected metadata, writeContent func(writeFunction) error) (*entry, error) {
+func (d liveDirectory) createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (*entry, error) {
 	totalBytes := expected.Size
 	for _, value := range expected.xattrs {
 		totalBytes += int64(len(value))
 	}
 	if expected.IsRegular() && totalBytes > fs.MaxImportedFileSize {
-		return d.createLargeFile(ctx, name, expected, writeContent)
+		return d.createLargeFile(ctx, target, expected, writeContent)
 	}
 	imported := fs.Import{Attributes: expected.Attributes, Target: expected.target, Xattrs: expected.xattrs, DataByOffset: map[int64][]byte{}}
 	if expected.IsRegular() {
@@ -33,15 +33,15 @@ func (d liveDirectory) createEntry(ctx context.Context, name string, expected me
 			return nil, err
 		}
 	}
-	attributes, err := d.FileSystem.ImportEntry(ctx, d.Credentials, d.number, name, imported)
+	attributes, err := d.FileSystem.ImportEntry(ctx, d.Credentials, d.number, target.name, imported, target.replacement)
 	if err != nil {
 		return nil, err
 	}
-	return &entry{name: name, Attributes: attributes}, expected.checkAttributes(attributes)
+	return &entry{name: target.name, Attributes: attributes}, expected.checkAttributes(attributes)
 }
 
 // createLargeFile completes an unnamed file, which the cluster reclaims if the process dies, and then links it.
-func (d liveDirectory) createLargeFile(ctx context.Context, name string, expected metadata, writeContent func(writeFunction) error) (*entry, error) {
+func (d liveDirectory) createLargeFile(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (*entry, error) {
 	output, attributes, err := d.FileSystem.CreateUnnamed(ctx, d.Credentials, d.number, syscall.O_WRONLY, privateFileMode)
 	if err != nil {
 		return nil, err
@@ -53,8 +53,8 @@ func (d liveDirectory) createLargeFile(ctx context.Context, name string, expecte
 	if err := expected.applyTo(ctx, d.newInode(attributes.Inode)); err != nil {
 		return nil, err
 	}
-	created := &entry{name: name, Attributes: attributes}
-	return created, d.createLink(ctx, name, created, "")
+	created := &entry{name: target.name, Attributes: attributes}
+	return created, d.createLink(ctx, target, created, "")
 }
 
 func (c Cluster) fillFile(ctx context.Context, output *fs.File, size int64, writeContent func(writeFunction) error) error {
@@ -85,8 +85,8 @@ func (c Cluster) fillFile(ctx context.Context, output *fs.File, size int64, writ
 	return transaction.Commit(ctx)
 }
 
-func (d liveDirectory) createLink(ctx context.Context, name string, original *entry, _ string) error {
-	return d.FileSystem.LinkReplacing(ctx, d.Credentials, original.Inode, d.number, name)
+func (d liveDirectory) createLink(ctx context.Context, target targetName, original *entry, _ string) error {
+	return d.FileSystem.LinkReplacing(ctx, d.Credentials, original.Inode, d.number, target.name, target.replacement)
 }
 
 func (liveDirectory) removeTemporaryFiles(_, _ map[string]*entry) error { return nil }

@@ -26,7 +26,7 @@ type Options struct {
 	JobCount int
 	// The copy has only the files of shard ShardIndex, which is below ShardCount.
 	ShardIndex, ShardCount int
-	// KeepsNewer leaves each destination file that was modified later than its source.
+	// KeepsNewer leaves each destination file that was modified later than its source, and the metadata of each complete entry.
 	KeepsNewer bool
 	// Verifies compares the bytes of each file with its source, also those of a file that seems complete.
 	Verifies bool
@@ -67,6 +67,8 @@ type copier struct {
 	fileSlots, directorySlots *semaphore.Weighted
 	// originals maps the fileID of each source file with unvisited names to its *original.
 	originals sync.Map
+	// reusedFiles maps the fileID of each reused destination file with several names to that of its source.
+	reusedFiles sync.Map
 	// destinationRoot is set before any other directory is copied.
 	destinationRoot *entry
 	abort           context.CancelCauseFunc
@@ -83,7 +85,7 @@ func Copy(ctx context.Context, source, destination Location, options Options, pr
 		Options: options, progress: progress, filter: options.OmittedXattrs, abort: abort,
 		fileSlots: semaphore.NewWeighted(int64(options.JobCount)), directorySlots: semaphore.NewWeighted(int64(options.JobCount)),
 	}
-	root := task{path: ".", sourceParent: source.parent, destinationParent: destination.parent.(writableDirectory), name: destination.name}
+	root := task{path: ".", sourceParent: source.parent, destinationParent: destination.parent.(writableDirectory), targetName: targetName{name: destination.name}}
 	var err error
 	if root.source, err = source.findEntry(ctx); err != nil {
 		return err
@@ -112,15 +114,21 @@ type task struct {
 	sourceParent      directory
 	source            *entry
 	destinationParent writableDirectory
-	name              string
+	targetName
 	// existing is the entry of name in destinationParent, or nil.
 	existing *entry
-	// unlockParent lets the owner change destinationParent. It is nil at the root.
+}
+
+// targetName is a name in a destination directory.
+type targetName struct {
+	name        string
+	replacement fs.Replacement
+	// unlockParent lets the owner change the directory. It is nil at the root.
 	unlockParent func() error
 }
 
-// changeParent repeats change if destinationParent is read-only, as an earlier copy or another shard may have left it.
-func (t task) changeParent(change func() error) error {
+// changeParent repeats change if the directory is read-only, as an earlier copy or another shard may have left it.
+func (t targetName) changeParent(change func() error) error {
 	const maxAttemptCount = 8
 	for attemptCount := 1; ; attemptCount++ {
 		err := change()

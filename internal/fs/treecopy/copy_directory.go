@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"path"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 func (c *copier) copyDirectory(ctx context.Context, t task) error {
@@ -19,9 +21,12 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	if err != nil {
 		return err
 	}
-	if t.existing == nil {
+	isNew := t.existing == nil
+	if isNew {
 		// Another shard may create it too.
-		if err := t.changeParent(func() error { return t.destinationParent.makeDirectory(ctx, t.name) }); err != nil && !errors.Is(err, syscall.EEXIST) {
+		if err := t.changeParent(func() error { return t.destinationParent.makeDirectory(ctx, t.name) }); errors.Is(err, syscall.EEXIST) {
+			isNew = false
+		} else if err != nil {
 			return fmt.Errorf("create the directory: %w", err)
 		}
 		if t.existing, err = t.destinationParent.findEntry(ctx, t.name); err != nil {
@@ -34,11 +39,61 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	if c.destinationRoot == nil {
 		c.destinationRoot = t.existing
 	}
-	if err := c.copyEntries(ctx, t); err != nil {
+	if isComplete := t.existing.Mode&(syscall.S_ISVTX|0o777) != incompleteDirectoryMode; c.KeepsNewer && isComplete && !isNew {
+		return c.updateEntries(ctx, t)
+	}
+	if err := restrictDirectory(ctx, t); err != nil {
+		return fmt.Errorf("restrict the destination to the readers of the source: %w", err)
+	}
+	if err := c.copyEntries(ctx, t, func(mode uint32) uint32 { return mode | syscall.S_IRWXU }); err != nil {
 		return err
 	}
 	expected.isShared = c.ShardCount > 1
-	return editInode(ctx, t.destinationParent, t.existing, expected.applyTo)
+	for range c.ShardCount { // Each other shard can make the directory read-only during an attempt.
+		if err = editInode(ctx, t.destinationParent, t.existing, expected.applyTo); err == nil || errors.Is(err, kvclient.ErrUnavailable) {
+			break
+		}
+	}
+	return err
+}
+
+// updateEntries is copyEntries for a directory that keeps its metadata.
+func (c *copier) updateEntries(ctx context.Context, t task) error {
+	var addedBits atomic.Uint32
+	err := c.copyEntries(ctx, t, func(mode uint32) uint32 {
+		addedBits.Or(syscall.S_IRWXU &^ mode)
+		return mode | syscall.S_IRWXU
+	})
+	if addedBits.Load() == 0 {
+		return err
+	}
+	// A repeated copy would not know addedBits, so an interruption must not prevent this.
+	return errors.Join(err, changeMode(context.WithoutCancel(ctx), t, func(mode uint32) uint32 { return mode &^ addedBits.Load() }))
+}
+
+// restrictDirectory makes the destination private if it has readers that the source lacks.
+func restrictDirectory(ctx context.Context, t task) error {
+	const readerBits = 0o055
+	allowedBits := t.source.Mode
+	if t.existing.GroupID != t.source.GroupID {
+		otherBits := t.source.Mode & syscall.S_IRWXO
+		allowedBits = otherBits<<3 | otherBits
+	}
+	if t.existing.Mode&readerBits&^allowedBits == 0 {
+		return nil
+	}
+	return changeMode(ctx, t, func(uint32) uint32 { return incompleteDirectoryMode })
+}
+
+// changeMode applies computeMode to the current mode of t.existing.
+func changeMode(ctx context.Context, t task, computeMode func(mode uint32) uint32) error {
+	return editInode(ctx, t.destinationParent, t.existing, func(ctx context.Context, destination writableInode) error {
+		current, err := destination.getAttributes(ctx)
+		if err != nil {
+			return err
+		}
+		return destination.setAttributes(ctx, fs.AttributeChanges{Mode: new(computeMode(current.Mode))})
+	})
 }
 
 // isDestinationRoot also recognizes a directory that one side reaches through a mount, by its birth time.
@@ -51,8 +106,8 @@ func (c *copier) isDestinationRoot(t task) bool {
 		(root.BirthTime.Equal(t.source.BirthTime) || root.BirthTime.IsZero() || t.source.BirthTime.IsZero())
 }
 
-// copyEntries returns when the tree below the directory of t is complete.
-func (c *copier) copyEntries(ctx context.Context, t task) error {
+// copyEntries returns when the tree below the directory of t is complete. A read-only directory gets the mode of computeWritableMode.
+func (c *copier) copyEntries(ctx context.Context, t task, computeWritableMode func(mode uint32) uint32) error {
 	source, sourceEntries, err := openAndList(ctx, t.sourceParent, t.source)
 	if err != nil {
 		return fmt.Errorf("list the source: %w", err)
@@ -63,11 +118,8 @@ func (c *copier) copyEntries(ctx context.Context, t task) error {
 		return fmt.Errorf("list the destination: %w", err)
 	}
 	defer opened.close()
-	template := task{sourceParent: source, destinationParent: opened.(writableDirectory), unlockParent: func() error {
-		return editInode(ctx, t.destinationParent, t.existing, func(ctx context.Context, destination writableInode) error {
-			return destination.setAttributes(ctx, fs.AttributeChanges{Mode: new(t.source.Mode | privateDirectoryMode)})
-		})
-	}}
+	template := task{sourceParent: source, destinationParent: opened.(writableDirectory)}
+	template.unlockParent = func() error { return changeMode(ctx, t, computeWritableMode) }
 	if err := template.changeParent(func() error { return template.destinationParent.removeTemporaryFiles(existingEntries, sourceEntries) }); err != nil {
 		return err
 	}

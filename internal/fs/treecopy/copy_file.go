@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"syscall"
 )
@@ -19,7 +20,7 @@ type original struct {
 }
 
 // copyName copies an entry that is no directory.
-func (c *copier) copyName(ctx context.Context, t task) (err error) {
+func (c *copier) copyName(ctx context.Context, t task) error {
 	switch {
 	case t.existing == nil:
 	case t.existing.IsDirectory():
@@ -28,6 +29,18 @@ func (c *copier) copyName(ctx context.Context, t task) (err error) {
 		c.progress.SkippedCount.Add(1)
 		return nil
 	}
+	if c.KeepsNewer { // A newer file can have appeared since the listing.
+		t.replacement.MaxModifyTime = &t.source.ModifyTime
+	}
+	err := c.copyOrLink(ctx, t)
+	if c.KeepsNewer && errors.Is(err, syscall.EEXIST) {
+		c.progress.SkippedCount.Add(1)
+		return nil
+	}
+	return err
+}
+
+func (c *copier) copyOrLink(ctx context.Context, t task) (err error) {
 	if t.source.LinkCount <= 1 {
 		_, err = c.copyInode(ctx, t)
 		return err
@@ -46,7 +59,7 @@ func (c *copier) copyName(ctx context.Context, t task) (err error) {
 	case t.existing != nil && t.existing.getFileID() == first.entry.getFileID():
 		c.progress.SkippedCount.Add(1)
 	default:
-		if err := t.changeParent(func() error { return t.destinationParent.createLink(ctx, t.name, first.entry, first.path) }); err != nil {
+		if err := t.changeParent(func() error { return t.destinationParent.createLink(ctx, t.targetName, first.entry, first.path) }); err != nil {
 			return fmt.Errorf("link to %q: %w", first.path, err)
 		}
 		c.progress.CopiedCount.Add(1)
@@ -60,12 +73,9 @@ func (c *copier) copyInode(ctx context.Context, t task) (created *entry, _ error
 	if err != nil {
 		return nil, err
 	}
-	if isReusable, err := c.isReusable(ctx, t, expected); err != nil {
+	if isReused, err := c.reuseInode(ctx, t, expected); err != nil {
 		return nil, err
-	} else if isReusable {
-		if err := editInode(ctx, t.destinationParent, t.existing, expected.applyTo); err != nil {
-			return nil, err
-		}
+	} else if isReused {
 		c.progress.SkippedCount.Add(1)
 		return t.existing, nil
 	}
@@ -77,7 +87,7 @@ func (c *copier) copyInode(ctx context.Context, t task) (created *entry, _ error
 		defer source.Close(ctx)
 	}
 	if err := t.changeParent(func() (err error) {
-		created, err = t.destinationParent.createEntry(ctx, t.name, expected, func(write writeFunction) error { return c.copyContent(ctx, t, source, write) })
+		created, err = t.destinationParent.createEntry(ctx, t.targetName, expected, func(write writeFunction) error { return c.copyContent(ctx, t, source, write) })
 		return err
 	}); err != nil {
 		return nil, err
@@ -87,6 +97,29 @@ func (c *copier) copyInode(ctx context.Context, t task) (created *entry, _ error
 	}
 	c.progress.CopiedCount.Add(1)
 	return created, nil
+}
+
+// reuseInode reports whether the existing entry has become the copy.
+func (c *copier) reuseInode(ctx context.Context, t task, expected metadata) (bool, error) {
+	if isReusable, err := c.isReusable(ctx, t, expected); err != nil || !isReusable {
+		return false, err
+	}
+	if t.existing.LinkCount <= 1 {
+		if c.KeepsNewer {
+			return true, nil
+		}
+		return true, editInode(ctx, t.destinationParent, t.existing, expected.applyTo)
+	}
+	// The other names may be outside the destination, or belong to another source file, so their metadata must not change.
+	if !c.KeepsNewer {
+		actual, err := c.filter.readMetadata(ctx, t.destinationParent, t.existing)
+		isEqual := err == nil && expected.checkAttributes(actual.Attributes) == nil && maps.Equal(actual.xattrs, expected.xattrs)
+		if !isEqual {
+			return false, err
+		}
+	}
+	sourceID, _ := c.reusedFiles.LoadOrStore(t.existing.getFileID(), t.source.getFileID())
+	return sourceID == t.source.getFileID(), nil
 }
 
 // isReusable reports whether the existing entry lacks at most some metadata.

@@ -31,12 +31,12 @@ type directory interface {
 
 type writableDirectory interface {
 	directory
-	// makeDirectory creates a directory with privateDirectoryMode.
+	// makeDirectory creates a directory with incompleteDirectoryMode.
 	makeDirectory(ctx context.Context, name string) error
 	// createEntry atomically creates or replaces an entry. It calls writeContent only for a regular file.
-	createEntry(ctx context.Context, name string, expected metadata, writeContent func(writeFunction) error) (*entry, error)
-	// createLink atomically makes name a link to original, which is at originalPath below the destination.
-	createLink(ctx context.Context, name string, original *entry, originalPath string) error
+	createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (*entry, error)
+	// createLink atomically makes target a link to original, which is at originalPath below the destination.
+	createLink(ctx context.Context, target targetName, original *entry, originalPath string) error
 	// removeTemporaryFiles removes those of entries that a killed copy of the same shard has left, unless the source has them too.
 	removeTemporaryFiles(entries, sourceEntries map[string]*entry) error
 	// syncFilesystem makes every earlier change durable.

@@ -12,29 +12,49 @@ import (
 )
 
 func (d localDirectory) makeDirectory(_ context.Context, name string) error {
-	return unix.Mkdir(d.getChildPath(name), privateDirectoryMode)
+	return unix.Mkdir(d.getChildPath(name), incompleteDirectoryMode)
 }
 
-// replaceEntry lets create complete an entry under a temporary path, and renames that to name.
-func (d localDirectory) replaceEntry(name string, create func(temporaryPath string) error) error {
+// replaceEntry lets create complete an entry under a temporary path, and renames that to target.
+func (d localDirectory) replaceEntry(target targetName, create func(temporaryPath string) error) error {
 	temporaryPath := d.getChildPath(d.temporaryPrefix + rand.Text())
 	err := create(temporaryPath)
 	if err == nil {
-		err = os.NewSyscallError("rename", unix.Rename(temporaryPath, d.getChildPath(name)))
+		err = os.NewSyscallError("rename", target.changeParent(func() error { return d.renameEntry(temporaryPath, target) }))
 	}
-	if err != nil {
-		_ = unix.Unlink(temporaryPath) // It may not exist.
+	if err == nil {
+		return nil
+	}
+	if unlinkErr := target.changeParent(func() error { return unix.Unlink(temporaryPath) }); unlinkErr != nil && !errors.Is(unlinkErr, unix.ENOENT) {
+		return fmt.Errorf("remove the temporary file after %q: %w", err.Error(), unlinkErr)
 	}
 	return err
 }
 
-func (d localDirectory) createEntry(ctx context.Context, name string, expected metadata, writeContent func(writeFunction) error) (created *entry, _ error) {
-	err := d.replaceEntry(name, func(temporaryPath string) error {
+// renameEntry obeys target.replacement. No system call compares and replaces an existing file atomically.
+func (d localDirectory) renameEntry(temporaryPath string, target targetName) error {
+	path := d.getChildPath(target.name)
+	if maxModifyTime := target.replacement.MaxModifyTime; maxModifyTime != nil {
+		err := unix.Renameat2(unix.AT_FDCWD, temporaryPath, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
+		if !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.EINVAL) { // NFS refuses the flag with EINVAL.
+			return err
+		}
+		if existing, err := os.Lstat(path); err == nil && existing.ModTime().After(*maxModifyTime) {
+			return unix.EEXIST
+		} else if err != nil && !errors.Is(err, unix.ENOENT) {
+			return err
+		}
+	}
+	return unix.Rename(temporaryPath, path)
+}
+
+func (d localDirectory) createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (created *entry, _ error) {
+	err := d.replaceEntry(target, func(temporaryPath string) error {
 		number, err := createLocalInode(temporaryPath, expected)
 		if err != nil {
 			return fmt.Errorf("create the destination: %w", err)
 		}
-		output := os.NewFile(uintptr(number), name)
+		output := os.NewFile(uintptr(number), target.name)
 		defer output.Close()
 		// Whoever can write the directory could have replaced a special file before it was opened.
 		if created, err = number.findEntry(ctx, ""); err != nil {
@@ -42,7 +62,7 @@ func (d localDirectory) createEntry(ctx context.Context, name string, expected m
 		} else if created.Mode&unix.S_IFMT != expected.Mode&unix.S_IFMT || created.LinkCount != 1 {
 			return errSourceChanged
 		}
-		if created.name = name; !expected.IsRegular() {
+		if created.name = target.name; !expected.IsRegular() {
 			return expected.applyTo(ctx, localInode{number})
 		}
 		if err := writeContent(func(data []byte, offset int64) error {
@@ -74,13 +94,13 @@ func createLocalInode(path string, expected metadata) (descriptor, error) {
 	return openDescriptor(path, unix.O_NOFOLLOW)
 }
 
-func (d localDirectory) createLink(_ context.Context, name string, original *entry, originalPath string) error {
+func (d localDirectory) createLink(_ context.Context, target targetName, original *entry, originalPath string) error {
 	opened, err := openExpected(d.rootPath+"/"+originalPath, original)
 	if err != nil {
 		return err
 	}
 	defer opened.close()
-	return d.replaceEntry(name, func(temporaryPath string) error {
+	return d.replaceEntry(target, func(temporaryPath string) error {
 		return unix.Linkat(unix.AT_FDCWD, opened.getPath(), unix.AT_FDCWD, temporaryPath, unix.AT_SYMLINK_FOLLOW)
 	})
 }

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	privateDirectoryMode = 0o700
-	privateFileMode      = 0o600
+	// incompleteDirectoryMode is private. Its sticky bit has no other effect than to tell it from a mode that a user has set.
+	incompleteDirectoryMode = syscall.S_ISVTX | syscall.S_IRWXU
+	privateFileMode         = 0o600
 )
 
 // xattrFilter holds the patterns of the extended attributes that are neither copied nor removed.
@@ -117,7 +118,7 @@ func (m metadata) applyTo(ctx context.Context, destination writableInode) error 
 	}
 	if m.isShared {
 		current = new(*current)
-		current.ModifyTime, current.Mode = m.ModifyTime, current.Mode&^privateDirectoryMode|m.Mode&privateDirectoryMode
+		current.ModifyTime, current.Mode = m.ModifyTime, current.Mode&^syscall.S_IRWXU|m.Mode&syscall.S_IRWXU
 	}
 	return m.checkAttributes(current)
 }

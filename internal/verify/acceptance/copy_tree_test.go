@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -34,6 +35,7 @@ func TestRecursiveCopy(t *testing.T) {
 	for name, runCase := range map[string]func(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string){
 		"migration": checkMigration, "destinations": checkTreeDestinations, "overwrites": checkOverwrites, "refusals": checkCopyRefusals,
 		"fragmented": checkFragmentedCopy, "unprivileged": checkUnprivilegedCopy, "removal": checkRemoval,
+		"update": checkUpdateKeepsPermissions, "links": checkSplitLinks, "index": checkSnapshotDirectoryRefusal, "shards": checkShardsOfReadOnlyDirectories,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &cluster{t: t, directory: started.directory, driver: started.driver}
@@ -184,6 +186,7 @@ func checkRemoval(t *testing.T, c *cluster, _, clusterPath, mountedPath string) 
 	for _, path := range []string{"nereid:/", "//", clusterPath + "/..", clusterPath + "/./"} {
 		assertFailure(t, c.newClientCommand(nil, "rm", "-r", clusterPath, path), "cannot be removed")
 	}
+	assertFailure(t, c.newClientCommand(nil, "rm", "-r", strings.TrimPrefix(clusterPath, "nereid:")), `must start with "nereid:"`)
 	c.runClient("rm", clusterPath+"/large")
 	assert.NoFileExists(t, mountedPath+"/large")
 	assertFailure(t, c.newClientCommand(nil, "rm", "-r", clusterPath+"/large", clusterPath), "no such file")
