@@ -25,3 +25,11 @@ A file of 500 MiB took 1.08 s with `-r`, and 1.04 s without.
 - **Each shard corrects each directory after its own last change.** The first version then verified the modification time, and failed when another shard had just added an entry. That shard corrects the directory later, so the check omits the time.
 - **Local calls go through descriptors,** because root copies trees that users can change meanwhile.
 - **A removal unlinks 64 names in a transaction.** After a refusal it repeats them singly, so that one sticky entry spares no others.
+
+## Live trees
+
+A tester ran the documented undelete while users changed the tree.
+
+- **A listing decides no replacement.** `--update` overwrote 19 of 19 files that were created after it. The modification time is now a condition of the replacing transaction. A condition on the listed inode would miss a write in place.
+- **An incomplete directory has the mode 1700.** `--update` undid a user's `chmod 700`. Keeping the metadata of every newer directory would leave those of a killed copy private for ever, so they need a mark.
+- **An inode with several names is never edited.** Its other names can be outside the destination. The cost is a new copy after a `chmod` of such a source.
