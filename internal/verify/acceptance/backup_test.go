@@ -150,6 +150,31 @@ func TestManualMigratesBacksUpAndUndeletes(t *testing.T) {
 	}
 }
 
+func TestManualMigratesEntriesWhoseTypeChanged(t *testing.T) {
+	m := startManual(t)
+	// Each path is OLD-NEW, with its types at the first and the second copy. The links point outside the tree.
+	createSource := func(typeVariable string) {
+		m.runScript(`rm -rf /nfs/projects; mkdir /nfs/projects; cd /nfs/projects
+			types='file directory link fifo'
+			for old in $types; do for new in $types; do case ` + typeVariable + ` in
+				file) echo data > $old-$new ;;
+				directory) mkdir $old-$new; echo data > $old-$new/child ;;
+				link) ln -s /backup/ $old-$new ;;
+				fifo) mkfifo $old-$new ;;
+			esac; done; done`)
+	}
+	sourcePath, outsidePath := m.root+"/nfs/projects", m.root+"/backup/child"
+	writeFile(t, outsidePath, nil)
+	createSource("$old")
+	writeFile(t, sourcePath+"/--removed *\n\xff", nil)
+	m.runBlock("backups.md", "Migrate", 0)
+	createSource("$new")
+	m.runBlock("backups.md", "Migrate", 1)
+	requireTree(t, describeWholeTree(t, sourcePath), m.getMountPath(0, "projects"))
+	assert.FileExists(t, outsidePath)
+	assert.Regexp(t, `^0 copied`, m.runBlock("backups.md", "Migrate", 1))
+}
+
 func TestManualBacksUpWithRestic(t *testing.T) {
 	m := startManual(t)
 	mountedPath := m.getMountPath(0, "projects")
@@ -181,4 +206,23 @@ func TestManualBacksUpWithRclone(t *testing.T) {
 	m.runBlock("backups.md", "rclone", 2)
 	assert.Len(t, describeFiles("projects"), 8)
 	assert.Equal(t, describeFiles("projects"), describeFiles("restored"))
+}
+
+func TestManualKeepsUnicodeEquivalentNamesWithRclone(t *testing.T) {
+	const composedName, decomposedName = "\u00e9", "e\u0301"
+	m := startManual(t)
+	createPair := func(directory string) {
+		require.NoError(t, os.MkdirAll(m.getMountPath(0, directory), 0o755))
+		for _, name := range []string{composedName, decomposedName} {
+			writeFile(t, m.getMountPath(0, directory+"/"+name), generateBytes(100))
+		}
+	}
+	createPair("projects/first")
+	m.runBlock("backups.md", "rclone", 0)
+	m.runScript("diff -r /mnt/nereid/projects /backup/projects")
+	createPair("projects/second")
+	require.NoError(t, os.Remove(m.getMountPath(0, "projects/first/"+decomposedName)))
+	m.runBlock("backups.md", "rclone", 1)
+	m.runBlock("backups.md", "rclone", 2)
+	m.runScript("diff -r /mnt/nereid/projects /mnt/nereid/restored")
 }
