@@ -93,7 +93,7 @@ func startManual(t *testing.T) manual {
 func (m manual) runScript(script string) string {
 	m.t.Helper()
 	script = regexp.MustCompile(` /(mnt|backup|nfs)/`).ReplaceAllString(script, " "+m.root+"/$1/")
-	command := exec.CommandContext(newCommandContext(m.t), "sh", "-ec", strings.ReplaceAll(script, " -o ", " -o log-file="+m.root+"/mount.log,"))
+	command := exec.CommandContext(newCommandContext(m.t), "sh", "-ec", strings.ReplaceAll(script, " -o snapshot=", " -o log-file="+m.root+"/mount.log,snapshot="))
 	command.Dir, command.Env = m.root, append(os.Environ(),
 		"PATH="+m.root+"/bin:"+os.Getenv("PATH"), "NEREID_CONFIG="+m.getPath("client.toml"), "RCLONE_CONFIG=/dev/null",
 		"RESTIC_REPOSITORY="+m.root+"/backup/restic", "RESTIC_CACHE_DIR="+m.root+"/cache", "RESTIC_PASSWORD=test")
