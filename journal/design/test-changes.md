@@ -360,7 +360,7 @@ A reviewer who wrote none of these changes compared each with its former version
 
 ## After 2d6ce43
 
-A reviewer who wrote none of these changes compared each with its former version. That reviewer also wrote the restorations, which nobody else has checked. No planted bug of 2d6ce43 was changed or deleted.
+A reviewer who wrote none of these changes compared each with its former version. That reviewer also wrote the restorations, which nobody else has checked. Of the planted bugs of 2d6ce43, one follows a renamed call, and the others are unchanged.
 
 | Change | Verdict |
 |---|---|
@@ -377,6 +377,8 @@ A reviewer who wrote none of these changes compared each with its former version
 | Half of the killed atomic writers wait for their file | Stricter under overload, where no kill followed the commit point. Half as many kills have the former random delay. |
 | The overload soak starts its commands from another process | As strict. Its faults now last as long as it specifies. |
 | `TestSnapshotIncludesAllOrNoneOfAMultiEntryTransactionDuringASplit` has one offset instead of six | **Weaker** than its first form, which took five minutes with `-race`. It also only creates its keys, where that form overwrote them. |
+| `TestSnapshotIncludesDelegatedWritesAndDoesNotDelayTheNextGrant` allowed 100 writes in 3 rounds | **Was weaker, and hid the client's backoff; restored** to 20 in 4 with the fix (edf1827). |
+| `TestCompletionDelaysNoHandlerAndNoEarlierResponse` replaces `TestLargeAttachmentDoesNotWaitForTheRunningBatch` | As strict. No call waits for an earlier batch's sync to be handled, whatever its size. |
 | `snapshot-early-grant.patch` was deleted | The simulation never found it. Only `TestNoDelegationIsGrantedBetweenAcquisitionAndPersistence` covers S2. |
 | The three restorations after the ninth review | Checked now, and as strict as they say. |
 | The tests of markers, of the content cache, of pending payloads and of `mvcc` | Only signatures changed. |
