@@ -54,7 +54,7 @@ func (d liveDirectory) createLargeFile(ctx context.Context, target targetName, e
 		return nil, err
 	}
 	created := &entry{name: target.name, Attributes: attributes}
-	return created, d.createLink(ctx, target, created, "")
+	return created, target.changeParent(func() error { return d.createLink(ctx, target, created, "") })
 }
 
 func (c Cluster) fillFile(ctx context.Context, output *fs.File, size int64, writeContent func(writeFunction) error) error {

@@ -66,9 +66,8 @@ type copier struct {
 	// A directory that gets no slot is copied by the goroutine of its parent.
 	fileSlots, directorySlots *semaphore.Weighted
 	// originals maps the fileID of each source file with unvisited names to its *original.
-	originals sync.Map
-	// reusedFiles maps the fileID of each reused destination file with several names to that of its source.
-	reusedFiles sync.Map
+	originals   sync.Map
+	reusedFiles reuseTable
 	// destinationRoot is set before any other directory is copied.
 	destinationRoot *entry
 	abort           context.CancelCauseFunc
@@ -83,7 +82,8 @@ func Copy(ctx context.Context, source, destination Location, options Options, pr
 	defer abort(nil)
 	c := &copier{
 		Options: options, progress: progress, filter: options.OmittedXattrs, abort: abort,
-		fileSlots: semaphore.NewWeighted(int64(options.JobCount)), directorySlots: semaphore.NewWeighted(int64(options.JobCount)),
+		reusedFiles: reuseTable{claimsByDestination: map[fileID]reuseClaim{}},
+		fileSlots:   semaphore.NewWeighted(int64(options.JobCount)), directorySlots: semaphore.NewWeighted(int64(options.JobCount)),
 	}
 	root := task{path: ".", sourceParent: source.parent, destinationParent: destination.parent.(writableDirectory), targetName: targetName{name: destination.name}}
 	var err error
@@ -94,7 +94,7 @@ func Copy(ctx context.Context, source, destination Location, options Options, pr
 		return err
 	}
 	if root.source.IsDirectory() {
-		c.recordResult(ctx, root, c.copyDirectory(ctx, root))
+		c.recordResult(ctx, root, c.copyTree(ctx, root))
 	} else if c.isInShard(root) {
 		c.recordResult(ctx, root, c.copyName(ctx, root))
 	}
@@ -105,6 +105,18 @@ func Copy(ctx context.Context, source, destination Location, options Options, pr
 		return fmt.Errorf("the copy is incomplete, because %d of its paths failed", failedCount)
 	}
 	return nil
+}
+
+// copyTree makes a second pass if the first has reused a file that another shard can reuse for a different source.
+func (c *copier) copyTree(ctx context.Context, root task) error {
+	if err := c.copyDirectory(ctx, root); err != nil || !c.reusedFiles.hasRevokedClaim || c.progress.FailedCount.Load() > 0 {
+		return err
+	}
+	nameCount := c.progress.CopiedCount.Load() + c.progress.SkippedCount.Load()
+	c.originals.Clear()
+	err := c.copyDirectory(ctx, root)
+	c.progress.SkippedCount.Store(max(nameCount-c.progress.CopiedCount.Load(), 0))
+	return err
 }
 
 // task is the copy of one entry.

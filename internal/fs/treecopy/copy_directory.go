@@ -59,6 +59,9 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 
 // updateEntries is copyEntries for a directory that keeps its metadata.
 func (c *copier) updateEntries(ctx context.Context, t task) error {
+	if err := removeExcessReaders(ctx, t); err != nil {
+		return fmt.Errorf("remove the readers that the source lacks: %w", err)
+	}
 	var addedBits atomic.Uint32
 	err := c.copyEntries(ctx, t, func(mode uint32) uint32 {
 		addedBits.Or(syscall.S_IRWXU &^ mode)
@@ -69,20 +72,6 @@ func (c *copier) updateEntries(ctx context.Context, t task) error {
 	}
 	// A repeated copy would not know addedBits, so an interruption must not prevent this.
 	return errors.Join(err, changeMode(context.WithoutCancel(ctx), t, func(mode uint32) uint32 { return mode &^ addedBits.Load() }))
-}
-
-// restrictDirectory makes the destination private if it has readers that the source lacks.
-func restrictDirectory(ctx context.Context, t task) error {
-	const readerBits = 0o055
-	allowedBits := t.source.Mode
-	if t.existing.GroupID != t.source.GroupID {
-		otherBits := t.source.Mode & syscall.S_IRWXO
-		allowedBits = otherBits<<3 | otherBits
-	}
-	if t.existing.Mode&readerBits&^allowedBits == 0 {
-		return nil
-	}
-	return changeMode(ctx, t, func(uint32) uint32 { return incompleteDirectoryMode })
 }
 
 // changeMode applies computeMode to the current mode of t.existing.
@@ -155,7 +144,9 @@ func (c *copier) startTask(ctx context.Context, t task, group *sync.WaitGroup) {
 		})
 	case t.source.IsDirectory():
 		c.recordResult(ctx, t, c.copyDirectory(ctx, t))
-	case c.isInShard(t) && c.fileSlots.Acquire(ctx, 1) == nil:
+	case !c.isInShard(t):
+		c.reusedFiles.recordOtherShard(t)
+	case c.fileSlots.Acquire(ctx, 1) == nil:
 		group.Go(func() {
 			defer c.fileSlots.Release(1)
 			c.recordResult(ctx, t, c.copyName(ctx, t))

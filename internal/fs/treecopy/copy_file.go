@@ -118,8 +118,7 @@ func (c *copier) reuseInode(ctx context.Context, t task, expected metadata) (boo
 			return false, err
 		}
 	}
-	sourceID, _ := c.reusedFiles.LoadOrStore(t.existing.getFileID(), t.source.getFileID())
-	return sourceID == t.source.getFileID(), nil
+	return c.reusedFiles.claimFile(t, false), nil
 }
 
 // isReusable reports whether the existing entry lacks at most some metadata.

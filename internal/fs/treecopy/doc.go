@@ -8,7 +8,7 @@
 //  1. An entry that is no directory appears atomically, with its bytes and all of its metadata. One with the size and
 //     the modification time of its source is therefore complete, and a repeated copy skips it.
 //  2. A directory is private until its entries are complete, if it is new or has more readers than its source.
-//     It then gets its metadata. With Options.KeepsNewer, a directory that was complete keeps its own.
+//     It then gets its metadata. With Options.KeepsNewer, a directory that was complete keeps its own, less the excess readers (permission.go).
 //  3. All names of a file belong to one shard, which links them to one copy. Other files belong to the shard of their directory.
 //  4. Each shard creates every directory, and corrects its metadata after the shard's last change
 //     of it. The tree is therefore complete once all shards have succeeded, in any order.

@@ -22,6 +22,13 @@ func checkUpdateKeepsPermissions(t *testing.T, c *cluster, localPath, clusterPat
 	runInDirectory(t, mountedPath, "rm private/removed; chmod 700 private; chmod 600 file; chmod 1700 incomplete")
 	c.runClient("cp", "-r", "--update", localPath, clusterPath)
 	assert.Contains(t, runInDirectory(t, mountedPath, "stat --printf '%a,' private file incomplete private/removed"), "700,600,755,644,")
+
+	runInDirectory(t, mountedPath, "mkdir -m 700 recreated")
+	c.runClient("snapshot", "create", "private")
+	defer c.runClient("snapshot", "delete", "private")
+	runInDirectory(t, mountedPath, "rmdir recreated; mkdir recreated; chmod 755 private recreated")
+	c.runClient("cp", "-r", "--update", clusterPath+"/.snapshots/private", clusterPath)
+	assert.Contains(t, runInDirectory(t, mountedPath, "stat --printf '%a,' private recreated"), "755,700,")
 }
 
 func checkSplitLinks(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string) {

@@ -1,0 +1,51 @@
+package treecopy
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// otherReaderBits let other users list and search a directory.
+const otherReaderBits = syscall.S_IROTH | syscall.S_IXOTH
+
+// computeExcessReaderBits returns the mode bits of t.existing that admit readers whom t.source does not admit.
+func computeExcessReaderBits(t task) uint32 {
+	allowedBits := t.source.Mode
+	if t.existing.GroupID != t.source.GroupID {
+		otherBits := t.source.Mode & syscall.S_IRWXO
+		allowedBits = otherBits<<3 | otherBits
+	}
+	return t.existing.Mode & (otherReaderBits<<3 | otherReaderBits) &^ allowedBits
+}
+
+// restrictDirectory makes the destination private to the owner of the source, if it has readers that the source lacks.
+func restrictDirectory(ctx context.Context, t task) error {
+	isOwnerAllowed := t.existing.UserID == t.source.UserID || t.existing.UserID == 0 || t.source.Mode&otherReaderBits == otherReaderBits
+	if isOwnerAllowed && computeExcessReaderBits(t) == 0 {
+		return nil
+	}
+	if err := changeMode(ctx, t, func(uint32) uint32 { return incompleteDirectoryMode }); err != nil || isOwnerAllowed {
+		return err
+	}
+	err := editInode(ctx, t.destinationParent, t.existing, func(ctx context.Context, destination writableInode) error {
+		return destination.setAttributes(ctx, fs.AttributeChanges{UserID: &t.source.UserID, GroupID: &t.source.GroupID})
+	})
+	if errors.Is(err, syscall.EPERM) { // An unprivileged caller that could change the mode is the owner, and reads the source anyway.
+		return nil
+	}
+	return err
+}
+
+// removeExcessReaders is restrictDirectory for a destination that keeps its other metadata.
+// A directory that is restored from its own snapshot keeps its readers, because its owner has admitted them since.
+func removeExcessReaders(ctx context.Context, t task) error {
+	excessBits := computeExcessReaderBits(t)
+	isSameDirectory := t.existing.Inode == t.source.Inode && t.existing.BirthTime.Equal(t.source.BirthTime)
+	if excessBits == 0 || isSameDirectory {
+		return nil
+	}
+	return changeMode(ctx, t, func(mode uint32) uint32 { return mode &^ excessBits })
+}
