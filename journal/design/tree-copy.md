@@ -33,3 +33,5 @@ A tester ran the documented undelete while users changed the tree.
 - **A listing decides no replacement.** `--update` overwrote 19 of 19 files that were created after it. The modification time is now a condition of the replacing transaction. A condition on the listed inode would miss a write in place.
 - **An incomplete directory has the mode 1700.** `--update` undid a user's `chmod 700`. Keeping the metadata of every newer directory would leave those of a killed copy private for ever, so they need a mark.
 - **An inode with several names is never edited.** Its other names can be outside the destination. The cost is a new copy after a `chmod` of such a source.
+- **A shard reuses no inode that another shard could reuse for a different source (T224).** Each shard lists every name, so it sees the conflict without communication, and makes a second pass if it saw it too late. Sharding by size and modification time would need no second pass, but a file that changed between two shards could then belong to none.
+- **`--update` removes the readers that the source lacks.** Keeping the whole mode restored private files into a directory that a user had recreated with 755. A directory that is restored from its own snapshot keeps its mode.
