@@ -36,6 +36,8 @@ type Options struct {
 	// MaxPageCount bounds the pages that such a request spans, and defaults to those of
 	// MaxRequestLength. The kernel silently lowers it to the sysctl fs.fuse.max_pages_limit.
 	MaxPageCount int
+	// ReadaheadLength, if not 0, replaces the kernel's default of 128 KiB for the page cache.
+	ReadaheadLength int
 	// SkipsPermissionChecks is for a detached mount, whose files no other process can open.
 	SkipsPermissionChecks bool
 	// Logger may be nil.
@@ -89,7 +91,18 @@ func MountDetached(options Options) (*Connection, error) {
 		c.close()
 		return nil, err
 	}
+	if options.ReadaheadLength != 0 {
+		c.setReadaheadLength()
+	}
 	return c, nil
+}
+
+// setReadaheadLength precedes INIT, which can only lower the length. A container may have a read-only sysfs.
+func (c *Connection) setReadaheadLength() {
+	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(c.device), unix.Minor(c.device))
+	if err := os.WriteFile(path, []byte(strconv.Itoa(c.options.ReadaheadLength>>10)), 0); err != nil {
+		c.options.Logger.Info("the kernel keeps its default readahead", "error", err)
+	}
 }
 
 func createFUSEMount(descriptor int, options Options) (root int, _ error) {

@@ -249,6 +249,7 @@ func setRequestLimits(reply []byte, options Options) {
 	}
 	out := (*fuse.InitOut)(unsafe.Pointer(&reply[headerLength]))
 	out.MaxWrite = uint32(options.MaxRequestLength)
+	out.MaxReadAhead = cmp.Or(uint32(options.ReadaheadLength), out.MaxReadAhead)
 	out.MaxPages = uint16(cmp.Or(options.MaxPageCount, (options.MaxRequestLength-1)/os.Getpagesize()+1))
 }
 

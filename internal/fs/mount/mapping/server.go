@@ -76,7 +76,8 @@ func Start(config Config) (*Server, error) {
 		return nil, err
 	}
 	connection, err := fusedev.MountDetached(fusedev.Options{
-		Subtype: fusedev.FilesystemSubtype + "-mappings", MaxRequestLength: maxRequestLength, SkipsPermissionChecks: true, Logger: config.Logger,
+		Subtype: fusedev.FilesystemSubtype + "-mappings", MaxRequestLength: maxRequestLength, ReadaheadLength: maxRequestLength,
+		SkipsPermissionChecks: true, Logger: config.Logger,
 	})
 	if err != nil {
 		_ = controlDirectory.Close()
