@@ -133,10 +133,11 @@ func Open(config Config) (*Store, error) {
 		return r
 	}
 	err := s.loadLogs(&config.Replication, config.IsFirstStart)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		s.host, err = replication.Open(config.Replication)
 	}
-	if s.host, err = replication.Open(config.Replication); err != nil {
+	if err != nil {
+		s.payloadServer.Close()
 		return nil, err
 	}
 	s.tasks, s.lifetime = concurrent.NewGroup()
