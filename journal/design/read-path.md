@@ -1,0 +1,61 @@
+# The cost of one read, and readahead
+
+**Problem.** Sequential 32 KiB reads were at 1.69 times the release against a target of 4, and 4 MiB reads at 2.09 against 2.5. A profile showed five calls in `/proc` for each request, a copy into the reply, and one goroutine for each MiB.
+
+Timings are from an idle 32-core virtual machine unless they say "loaded". The loaded one had a load average of 60 to 400, so only its counts are reliable.
+
+## The request
+
+| Change | Effect |
+|---|---|
+| No inspection unless some mount of the machine has a writable mapping | Five system calls became one `fcntl`. The inspection was half of the handler's samples (loaded). |
+| `writev` from the fetched buffers, and no goroutine for a cached piece | One copy fewer, and four handovers fewer for 4 MiB |
+| Both together; neither was timed alone | 4 MiB: 2.09 to 2.7 times the release. 32 KiB: 1.69 to 1.84. |
+
+The inspection protects a read into a mapping of *another* mount, whose expiry drops the pinned page. Testing only this mount's mappings, as the prototype did, loses that byte (`TestReadIntoMappingOfAnotherMountSurvivesItsExpiry`). A flag in `/run` would not reach other containers, and would outlive a crash. The root of fusectl is one inode for the whole kernel (`get_tree_single`), so a lock on it has neither defect. Mappings of other FUSE filesystems no longer cause an inspection.
+
+Two copies remain after decryption: that of `crypto/tls` into the fetch's buffer, and the kernel's into the caller's.
+
+**The 32 KiB target is missed.** A call takes 103 µs, the target is 53, and an empty daemon (`BenchmarkEmptyRead`) takes 24 to 29. On the loaded machine a call took 81 µs. Of that, the handler had a mean of 33 and a median between 16 and 32, the reply's copy 5, and the benchmark's verification 7. Only 0.3% of the calls took over 0.5 ms, so few wait for a fetch. The handler's profile is flat: no step has over 4 µs. The polling of the transport equals that of e840ad4, which was not measured again. The first guess, that wake-ups explain nearly everything, does not fit the empty daemon's figure.
+
+## Readahead
+
+A descriptor had one forward cursor, and two adjacent reads anywhere fetched up to the next MiB. It now has 32 cursors, each of which plans at most twice the bytes that it has read. A scan from offset 0 keeps the faster growth.
+
+Round trips for 192 reads of 32 KiB, with a simulated clock and including the set-up of connections:
+
+| Scan | No readahead | Now |
+|---|---|---|
+| Forward | 212 | 23 |
+| Backward | 216 | 22 |
+| Strided; strided backward | 212; 212 | 22; 26 |
+| Pairs of reads swapped | 216 | 22 |
+| Four interleaved cursors | 215 | 29 |
+
+The four cursors first took 121, because their evenly spaced first reads were taken for one strided scan, again in each round. Each record of a strided scan now also begins a cursor.
+
+The window is still at most 32 MiB, whatever the round trip. A simulated read of 192 MiB took 26 round trips of 10 ms, and 30 of 100 ms. Its 12 connections carry 1 MiB each, so that test cannot show a gain from a larger window, and none was built.
+
+**Mappings** read 1 MiB ahead instead of 128 KiB. One loaded run each, with the mount's CPU time:
+
+| Access | 128 KiB | 1 MiB |
+|---|---|---|
+| A scan of 512 MiB in the mount's cache | 0.71 s | 0.49 s |
+| 20,000 faults in 256 MiB of it | 0.41 s | 0.20 s |
+| 300 faults in an uncached GiB | 0.27 s, 37 MB fetched | 1.36 s, 274 MB |
+
+The last row is the price. `MADV_RANDOM` turns the kernel's readahead off.
+
+## A reader beside a writer: not built
+
+Median latency of 4 KiB reads of a 128 MiB file, beside four writers of random 4 KiB blocks on another mount (loaded):
+
+| Reads | Quiet file | Beside the writers |
+|---|---|---|
+| Sequential | 24 µs | 1,305 µs |
+| Random | 1,673 µs | 3,854 µs |
+
+A written header gets no lease, so each read makes one round trip to the leader. That is the floor while one lease covers a whole extent map.
+
+- Patching the cached map from the subscription is wrong. Its notice follows the commit, so a third client could read the new bytes before this one stops returning the old ones.
+- Leases on intervals would work for scans. The leader would have to know the intervals of the writes in progress, an overlapping write would wait for a recall, and such a read would have an outdated header, which mappings and transactions cannot use. Random reads would gain nothing.
