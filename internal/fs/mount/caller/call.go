@@ -128,7 +128,7 @@ func (i *Inspector) inspectCall(request Request, blockedCall systemCall) (Call, 
 	if call.IsIntentKnown = true; addsNothing && !request.mayFollowOtherCall() {
 		return call, nil
 	}
-	if err := verifySource(request, arguments, isAppend); err != nil {
+	if err := i.verifySource(request, arguments, isAppend); err != nil {
 		return call, err
 	}
 	call.IsAppend, call.segments = isAppend, arguments.segments
@@ -197,10 +197,14 @@ func decodeTransfer(threadID uint32, call systemCall) (transfer, error) {
 
 // readOffset returns the file offset at which the transfer of a thread starts.
 func (t transfer) readOffset(threadID uint32) (int64, error) {
+	return t.readOffsetWith(threadID, readFile)
+}
+
+func (t transfer) readOffsetWith(threadID uint32, readContent func(threadFile) ([]byte, error)) (int64, error) {
 	if t.offset != currentPosition {
 		return t.offset, nil
 	}
-	content, err := readFile(threadFile{threadID, "fdinfo/" + strconv.Itoa(int(t.descriptor))})
+	content, err := readContent(threadFile{threadID, "fdinfo/" + strconv.Itoa(int(t.descriptor))})
 	if err != nil {
 		return 0, err
 	}
@@ -208,13 +212,14 @@ func (t transfer) readOffset(threadID uint32) (int64, error) {
 }
 
 // verifySource checks that request is the first request of the system call with these arguments.
-func verifySource(request Request, arguments transfer, isAppend bool) error {
+func (i *Inspector) verifySource(request Request, arguments transfer, isAppend bool) error {
 	if err := verifyFile(request, arguments.descriptor); err != nil {
 		return err
 	}
 	// The offset of an append is the kernel's cached size, which no argument shows.
 	if !isAppend {
-		offset, err := arguments.readOffset(request.ThreadID)
+		// Some kernels need this for every read. The position is on the first line.
+		offset, err := arguments.readOffsetWith(request.ThreadID, func(file threadFile) ([]byte, error) { return i.readCachedFile(file, make([]byte, 64)) })
 		if err != nil {
 			return err
 		}
