@@ -16,7 +16,17 @@ The inspection protects a read into a mapping of *another* mount, whose expiry d
 
 Two copies remain after decryption: that of `crypto/tls` into the fetch's buffer, and the kernel's into the caller's.
 
-**The 32 KiB target is missed.** A call takes 103 µs, the target is 53, and an empty daemon (`BenchmarkEmptyRead`) takes 24 to 29. On the loaded machine a call took 81 µs. Of that, the handler had a mean of 33 and a median between 16 and 32, the reply's copy 5, and the benchmark's verification 7. Only 0.3% of the calls took over 0.5 ms, so few wait for a fetch. The handler's profile is flat: no step has over 4 µs. The polling of the transport equals that of e840ad4, which was not measured again. The first guess, that wake-ups explain nearly everything, does not fit the empty daemon's figure.
+**The 32 KiB target is missed.** A call takes 103 µs, the target is 53, and an empty daemon (`BenchmarkEmptyRead`) takes 24 to 29. On the loaded machine a call took 81 µs. Of that, the handler had a mean of 33 and a median between 16 and 32, the reply's copy 5, and the benchmark's verification 7. Only 0.3% of the calls took over 0.5 ms, so few wait for a fetch. The handler's profile is flat: no step has over 4 µs. The polling of the transport equals that of e840ad4, which was not measured again. The first guess, that wake-ups explain nearly everything, does not fit the empty daemon's figure. Six variants of the polling, the watchdog and `GOMAXPROCS` all gave 185 to 263 MB/s.
+
+**Some kernels still need an inspection of every read:** those with 1 MiB requests, and those on which the probe of a ring's offset fails, which includes a mount that may not use io_uring. In the runs of those variants the idle machine's handler took 67 µs, and almost no call under 32. Forcing that probe to fail on the loaded machine gave a similar histogram, so it is the likely cause. The idle machine's probe result was not read.
+
+| Three loaded runs each | Mean of the handler, µs | Calls under 32 µs, of 8,193 |
+|---|---|---|
+| No inspection | 52, 40, 34 | 6,508; 6,789; 6,784 |
+| The probe fails | 84, 80, 75 | 17; 153; 412 |
+| The same, with `fdinfo` kept open | 63, 72, 59 | 3,659; 2,618; 4,881 |
+
+Three calls in `/proc` remain there, for the system call, the descriptor's file and its position. The last two exclude a ring's request on the return path of another read of the same length.
 
 ## Readahead
 
