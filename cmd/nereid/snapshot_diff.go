@@ -93,8 +93,9 @@ func printChangedFiles(options snapshotDiffOptions, changes []*snapshotdiff.Chan
 	if options.fileSelection == "removed" {
 		paths = removedPaths
 	}
+	var encodingErr error
 	if options.isForRclone {
-		encodeForRclone(paths)
+		paths, encodingErr = encodeForRclone(paths)
 	}
 	terminator := "\n"
 	if options.usesNullByte {
@@ -104,21 +105,28 @@ func printChangedFiles(options snapshotDiffOptions, changes []*snapshotdiff.Chan
 		return fmt.Errorf("path %q contains a newline, which needs --null or --rclone", paths[index])
 	}
 	_, err := os.Stdout.WriteString(strings.Join(append(paths, ""), terminator))
-	return err
+	return errors.Join(err, encodingErr)
 }
 
 // encodeForRclone applies the standard encoding of rclone, which silently skips a listed path that lacks it.
-func encodeForRclone(paths []string) {
+// It omits and reports the paths that rclone does not reliably decode again.
+func encodeForRclone(paths []string) (encodedPaths []string, _ error) {
 	const quote, firstControlPicture, deletePicture = "\u201b", '\u2400', "\u2421"
-	replacements := []string{quote, quote + quote, "\x7f", deletePicture, deletePicture, quote + deletePicture}
+	replacements := []string{"\x7f", deletePicture, deletePicture, quote + deletePicture}
 	for control := range ' ' {
 		picture := string(firstControlPicture + control)
 		replacements = append(replacements, string(control), picture, picture, quote+picture)
 	}
 	replacer := strings.NewReplacer(replacements...)
-	for index, path := range paths {
-		paths[index] = replacer.Replace(path)
+	var pathErrors []error
+	for _, path := range paths {
+		if strings.ContainsAny(path, quote+string(firstControlPicture)) {
+			pathErrors = append(pathErrors, fmt.Errorf("path %q is omitted, because rclone can skip a name with U+201B or U+2400", path))
+			continue
+		}
+		encodedPaths = append(encodedPaths, replacer.Replace(path))
 	}
+	return encodedPaths, errors.Join(pathErrors...)
 }
 
 // changeInfo has the bytes of a path too if that is not UTF-8, which a JSON string cannot hold.
