@@ -17,6 +17,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [checks-across-machines](design/checks-across-machines.md) | The outside check runs on many machines without a common clock |  |
 | [coded-placement](design/coded-placement.md) | Placing coded ranges |  |
 | [coded-verification](design/coded-verification.md) | Verifying erasure coding |  |
+| [commit-path](design/commit-path.md) | Where a commit's time goes |  |
 | [coordinator-step-down](design/coordinator-step-down.md) | A deposed coordinator releases its client at once |  |
 | [copy-direct-io](design/copy-direct-io.md) | Direct I/O for the local side of `nereid cp` |  |
 | [cost-of-the-fixes](design/cost-of-the-fixes.md) | What the bug fixes cost |  |
@@ -48,6 +49,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [inline-threshold](design/inline-threshold.md) | The inline threshold |  |
 | [kernel-cached-sizes](design/kernel-cached-sizes.md) | The kernel's cached file size | [size-cache](design/size-cache.md) |
 | [kernel-caveats](design/kernel-caveats.md) | The caveats on names, listings and permissions |  |
+| [kernel-entries](design/kernel-entries.md) | Entries cached in the kernel |  |
 | [kernel-permissions](design/kernel-permissions.md) | Who checks permissions |  |
 | [key-first-payloads](design/key-first-payloads.md) | Key first, bytes second |  |
 | [key-groups](design/key-groups.md) | Keys are grouped, and ranges are intervals of groups |  |
@@ -55,11 +57,13 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [large-write-steps](design/large-write-steps.md) | Shortening a large write |  |
 | [late-prepares](design/late-prepares.md) | Late prepares |  |
 | [local-cluster](design/local-cluster.md) | Running a cluster on one machine without a supervisor |  |
+| [lock-waiter-groups](design/lock-waiter-groups.md) | A waiter for several groups |  |
 | [lost-majority](design/lost-majority.md) | Recovery from a lost majority |  |
 | [mapping-inode](design/mapping-inode.md) | A second inode for mappings |  |
 | [metadata-paths](design/metadata-paths.md) | Lookups, stats and small files |  |
 | [metadata-scale](design/metadata-scale.md) | What stopped metadata from scaling |  |
 | [model-check](design/model-check.md) | Model check of the commit protocols |  |
+| [named-snapshots](design/named-snapshots.md) | Named snapshots in the store |  |
 | [namespace-transactions](design/namespace-transactions.md) | Namespace calls are optimistic transactions over guessed values |  |
 | [node-identity](design/node-identity.md) | Creating a cluster, and disks that are empty, old or copied |  |
 | [node-ids](design/node-ids.md) | FUSE node IDs |  |
@@ -73,6 +77,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [overload-at-scale](design/overload-at-scale.md) | 300 writes of 4 GB on separate machines |  |
 | [page-cache](design/page-cache.md) | Mappings and the page cache | [mapping-inode](design/mapping-inode.md) |
 | [page-copies-in-control-groups](design/page-copies-in-control-groups.md) | The page copies ignored the limit of a control group |  |
+| [parallel-marker](design/parallel-marker.md) | A marker that syncs in parallel with the log |  |
 | [payload-arrival](design/payload-arrival.md) | Waiting for the writer's copy |  |
 | [payload-fan-out](design/payload-fan-out.md) | Who sends a payload to the followers |  |
 | [payload-model](design/payload-model.md) | Model check of payload writes and moves |  |
@@ -82,9 +87,12 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [placement-planner](design/placement-planner.md) | One stateless coordinator plans with a pure function |  |
 | [planted-bugs](design/planted-bugs.md) | Planted bugs show what the simulation can find |  |
 | [ported-fixes](design/ported-fixes.md) | Fixes from an abandoned branch |  |
+| [provisional-holder](design/provisional-holder.md) | The provisional holder, and what else a large write costs |  |
 | [race-detector](design/race-detector.md) | The race detector in CI |  |
+| [read-cache](design/read-cache.md) | The cache of file bytes |  |
 | [read-gate](design/read-gate.md) | How the read gate closes |  |
 | [read-leases](design/read-leases.md) | Read leases |  |
+| [read-path](design/read-path.md) | The cost of one read, and readahead |  |
 | [real-tools](design/real-tools.md) | Real tools on the mount |  |
 | [receiver-credits](design/receiver-credits.md) | Flow control from the receiver |  |
 | [reclamation-epochs](design/reclamation-epochs.md) | An epoch orders opens and unlinks |  |
@@ -95,6 +103,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [second-release-figures](design/second-release-figures.md) | The figures of the second release |  |
 | [simulation](design/simulation.md) | The simulation runs the production code on a patched Go runtime |  |
 | [size-cache](design/size-cache.md) | The cached size without inflation |  |
+| [small-file-reads](design/small-file-reads.md) | One round trip for a small file |  |
 | [small-holes](design/small-holes.md) | A rewrite fills small holes |  |
 | [small-write-latency](design/small-write-latency.md) | The latency of one small write |  |
 | [snapshot-access](design/snapshot-access.md) | Access to snapshots |  |
@@ -104,9 +113,11 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [spilled-page-copies](design/spilled-page-copies.md) | Page copies above the memory limit (N16) |  |
 | [splice-of-growing-file](design/splice-of-growing-file.md) | K14: a splice of a growing file can end in zeros |  |
 | [stale-followers](design/stale-followers.md) | Why the handoff was slow on a used cluster |  |
+| [stream-cost](design/stream-cost.md) | The cost of a delegated write |  |
 | [stripe-relocation](design/stripe-relocation.md) | Stripe relocation |  |
 | [synchronous-requests](design/synchronous-requests.md) | Synchronous and large requests |  |
 | [test-changes](design/test-changes.md) | Tests that changed after they failed |  |
+| [tls-record-layer](design/tls-record-layer.md) | A TLS record layer and a cipher of our own (rejected) |  |
 | [transaction-overwrites](design/transaction-overwrites.md) | Overwrites use up a transaction's 16,384 intervals |  |
 | [tree-copy](design/tree-copy.md) | Copying and removing trees |  |
 | [unknown-content](design/unknown-content.md) | Commands of a later version |  |
