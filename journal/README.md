@@ -360,3 +360,4 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t219-recoding-fails-stopped-reader](bugs/t219-recoding-fails-stopped-reader.md) | T219: a recoding fails a stopped reader |  |
 | [t221-cached-page-hides-mapping](bugs/t221-cached-page-hides-mapping.md) | T221: a cached page hid a writable mapping |  |
 | [t222-stall-after-resets](bugs/t222-stall-after-resets.md) | T222: calls stall for 21 s after a burst of TCP resets |  |
+| [t227-stale-directory-during-rename](bugs/t227-stale-directory-during-rename.md) | T227: a lookup during a local rename returns a replaced directory |  |
