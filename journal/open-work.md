@@ -26,7 +26,7 @@ Further speed work waits for T227. The three rows after it are limits in the [fa
 | Mount changes A to E, and explicit restores | Built. T221 and T118 are fixed. The rests of N16 and T138, and K14, K18 and T57, are in the failure model. | SQLite's WAL mode, HDF5, conda and Java were not tried by hand after T221's fix |
 | Each fix has a test that fails in version 3 | Most were seen failing | Not seen for T25, T82, T165, T175, G5 and the start-up refusals. The restore table does not compile on version 3. |
 | The defect scripts, without `load/` | 107 of 114 at 5a5d2af; none shows its bug | `k1_append_flags_unreadable`, `k3_failed_aio_truncates_appends` and `failed_append_then_plain_overwrite` end in the intended refusal. `restored_cluster_reuses_inodes` is ported. `renewal_ignores_replaced_nodes` stops at an expired admin certificate (K39's new rule) and needs a port. `dead_drive_not_replaced` and `stalled_drive` failed their set-up, which needs `mkfs.xfs`. |
-| The promises under faults, by an independent tester | 1.34 million recorded calls on 3 and 7 nodes at e0d1734 and 7e2a932, with 22 power cuts of all nodes: no violation, two undecided histories, and a clean `fsck`. A further workload at dc4b0d9 found T227. | T227. A busy mount logs "cannot tell the other mounts" at `SIGTERM` |
+| The promises under faults, by an independent tester | 1.34 million recorded calls on 3 and 7 nodes at e0d1734 and 7e2a932, with 22 power cuts of all nodes: no violation, two undecided histories, and a clean `fsck`. At dc4b0d9, 887,000 calls with 13 power cuts had none either, but a workload of concurrent renames found T227. | T227. Two calls by path gave `ESTALE` during such renames, which did not repeat. A busy mount logs "cannot tell the other mounts" at `SIGTERM` |
 | pjdfstest | 8,798 of 8,798 at a00e87f | Repeat |
 | The concurrent test with faults, 20 minutes | 12 minutes on five seeds, before the last fixes | The full run |
 | The mount's tests on Linux 6.1 and 6.12 | Subsets only. Three timed out on 6.1 under emulation. | The full runs |

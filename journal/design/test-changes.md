@@ -382,3 +382,7 @@ A reviewer who wrote none of these changes compared each with its former version
 | `snapshot-early-grant.patch` was deleted | The simulation never found it. Only `TestNoDelegationIsGrantedBetweenAcquisitionAndPersistence` covers S2. |
 | The three restorations after the ninth review | Checked now, and as strict as they say. |
 | The tests of markers, of the content cache, of pending payloads and of `mvcc` | Only signatures changed. |
+
+## Not yet reviewed
+
+`TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted` hung once under the race detector, so completely that its own timeout printed nothing. Its failing fault ran in the mount's process, where another test had deadlocked on `mmap_lock`. That cause is inferred, not traced. A child process now makes the fault, and also a store and an `msync` around it. The assertions and limits are the same.

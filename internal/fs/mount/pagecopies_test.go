@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,7 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
-// smallCopyLimit is a number of page copies that two readaheads reach.
+// smallCopyLimit is a number of page copies that one readahead exceeds.
 const smallCopyLimit = 64
 
 // The read has pinned the pages of its buffer, and fills them only at its reply (N16).
@@ -62,6 +63,16 @@ func TestStoresAndRemoteWritesToPagesWithSpilledCopiesAllSurvive(t *testing.T) {
 	requireContent(t, file.path, expected)
 }
 
+// copyMappingProgram dirties a page, and copies its mapping up to the first failed fault. The kernel repeats that
+// fault under the mmap_lock of its process, which must therefore not be the process that serves the mount.
+const copyMappingProgram = `
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+mapping[1] = ord("!")
+os.write(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT), mapping)
+mapping.flush()
+`
+
 func TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted(t *testing.T) {
 	requireWritableMappings(t)
 	file, expected := startRemoteFile(t), generateBytes(4*mebibyte)
@@ -71,10 +82,16 @@ func TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted(t *testing.T) {
 	descriptor, mapping := mapForWriting(t, file.path, len(expected))
 	expected[0]++
 	copyInKernel(t, mapping[:1], expected[:1])
-	output := openFile(t, t.TempDir()+"/copy", unix.O_WRONLY|unix.O_CREAT)
 	file.repeatUntilNoLapse(t, file.mount.GetFileSystem(), func() func() {
-		length, _ := unix.Pwrite(output, mapping, 0) // It ends at the first failed fault.
-		return func() { require.Less(t, length, len(mapping)) }
+		copyPath := t.TempDir() + "/copy"
+		expected[1] = '!'
+		output, err := exec.Command("python3", "-c", copyMappingProgram, file.path, copyPath).CombinedOutput()
+		return func() {
+			require.NoError(t, err, "%s", output)
+			copied, err := os.ReadFile(copyPath)
+			require.NoError(t, err)
+			require.Less(t, len(copied), len(mapping))
+		}
 	})
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireContent(t, file.path, expected)
