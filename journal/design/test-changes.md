@@ -385,4 +385,9 @@ A reviewer who wrote none of these changes compared each with its former version
 
 ## Not yet reviewed
 
-`TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted` hung once under the race detector, so completely that its own timeout printed nothing. Its failing fault ran in the mount's process, where another test had deadlocked on `mmap_lock`. That cause is inferred, not traced. A child process now makes the fault, and also a store and an `msync` around it. The assertions and limits are the same.
+`TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted` hung once under the race detector, so completely that its own timeout printed nothing. Its failing fault ran in the mount's process, where another test had deadlocked on `mmap_lock`. That cause is inferred, not traced. A child process now makes the fault. It starts before the test opens the file, as the review of a first version required. The assertions and limits are the same.
+
+That review also found 235fb0c and c423094 stricter, and these gaps, by reading:
+
+- Since 5cb5cec, CI simulates 200 snapshot seeds, without the check that a snapshot occurred, and none with slow nodes.
+- A fault that races with an expiry's drop could deadlock in the same way in the other tests of `pagecopies_test.go`, and in those of `expirymargin_test.go` and `mappedscan_test.go`.

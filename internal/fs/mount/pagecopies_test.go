@@ -2,7 +2,6 @@ package mount_test
 
 import (
 	"os"
-	"os/exec"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -63,14 +62,20 @@ func TestStoresAndRemoteWritesToPagesWithSpilledCopiesAllSurvive(t *testing.T) {
 	requireContent(t, file.path, expected)
 }
 
-// copyMappingProgram dirties a page, and copies its mapping up to the first failed fault. The kernel repeats that
+// copyMappingProgram copies its mapping up to the first failed fault. The kernel repeats that
 // fault under the mmap_lock of its process, which must therefore not be the process that serves the mount.
 const copyMappingProgram = `
-import mmap, os, sys
+import errno, mmap, os, sys
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
-mapping[1] = ord("!")
-os.write(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT), mapping)
-mapping.flush()
+output = os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT)
+print(flush=True)
+for _ in sys.stdin:
+    try:
+        length = os.pwrite(output, mapping, 0)
+    except OSError as error:
+        assert error.errno == errno.EFAULT, error
+        length = 0
+    print("short" if length < len(mapping) else "whole", end="", flush=True)
 `
 
 func TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted(t *testing.T) {
@@ -79,19 +84,13 @@ func TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted(t *testing.T) {
 	file.mount.LimitPageCopies(smallCopyLimit)
 	file.mount.SetSpillDirectory(t.TempDir() + "/missing")
 	file.write(t, expected, 0)
+	copyMapping := startMappingProgram(t, copyMappingProgram, len("short"), file.path, t.TempDir()+"/copy")
 	descriptor, mapping := mapForWriting(t, file.path, len(expected))
 	expected[0]++
 	copyInKernel(t, mapping[:1], expected[:1])
 	file.repeatUntilNoLapse(t, file.mount.GetFileSystem(), func() func() {
-		copyPath := t.TempDir() + "/copy"
-		expected[1] = '!'
-		output, err := exec.Command("python3", "-c", copyMappingProgram, file.path, copyPath).CombinedOutput()
-		return func() {
-			require.NoError(t, err, "%s", output)
-			copied, err := os.ReadFile(copyPath)
-			require.NoError(t, err)
-			require.Less(t, len(copied), len(mapping))
-		}
+		result := string(copyMapping())
+		return func() { require.Equal(t, "short", result) }
 	})
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireContent(t, file.path, expected)
