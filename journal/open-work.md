@@ -4,6 +4,11 @@ Each target, its last measurement and what remains. [Known issues](../docs/known
 
 ## Broken, in the order to fix
 
+**`.ci/run` fails.** Neither failure has a known cause:
+
+- `make replay SEED=2053` leaves 294,912 replicated bytes without recoding for 3 minutes. CI's time limit hides that seed on a busy machine, so run all 5,000.
+- `TestRequestsQueuedOnASlowLinkFollowTheLeadership` fails 8 of 640 runs, at about 7.3 s against 7. In one, the link was detected at 4.75 s, and the leader stepped down at 6.06 s.
+
 Further speed work waits for T227. The three rows after it are limits in the [failure model](../docs/failure-model.md), each by a judgement that its entry explains.
 
 | Kind | ID | State |
