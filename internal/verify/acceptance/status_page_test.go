@@ -120,7 +120,8 @@ func TestStatusPageFollowsClusterInBrowser(t *testing.T) {
 	t.Parallel()
 	const failureDomain = "<script>alert(2)</script>\x1b[31m"
 	c := newCluster(t)
-	c.control("start", "--mounts", "0", "--node-flag=--failure-domain="+failureDomain)
+	// Without a capacity, the problems and the order of the nodes would follow the free space of the host's disk.
+	c.control("start", "--mounts", "0", "--node-flag=--capacity=8GiB", "--node-flag=--failure-domain="+failureDomain)
 	stopWrites := startWrites(t, c.startUnsafelyNamedMount()+"/file")
 	pageURL, stopPage := c.startStatusPage()
 	defer stopPage()
