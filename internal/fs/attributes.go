@@ -56,6 +56,10 @@ type accessRecord struct {
 	// parent is 0 unless the inode is a directory that has not been removed.
 	parent uint64
 	target string
+	// project is the inode of the root directory of the inode's project, or 0.
+	project uint64
+	// conversionID is 0 unless an entry of the directory may have another project.
+	conversionID int64
 }
 
 func decodeAccess(inode uint64, value *wire.Value) accessRecord {
@@ -69,6 +73,9 @@ func decodeAccess(inode uint64, value *wire.Value) accessRecord {
 		device:  uint32(value.GetField(schema.AccessFieldDevice)),
 		parent:  uint64(value.GetField(schema.AccessFieldParent)),
 		target:  string(value.GetData()),
+
+		project:      uint64(value.GetField(schema.AccessFieldProject)),
+		conversionID: value.GetField(schema.AccessFieldConversionID),
 	}
 }
 
@@ -81,6 +88,8 @@ func (r accessRecord) encode() *wire.Value {
 	fields[schema.AccessFieldGroupID] = int64(r.groupID)
 	fields[schema.AccessFieldDevice] = int64(r.device)
 	fields[schema.AccessFieldParent] = int64(r.parent)
+	fields[schema.AccessFieldProject] = int64(r.project)
+	fields[schema.AccessFieldConversionID] = r.conversionID
 	return &wire.Value{Fields: fields, Data: []byte(r.target)}
 }
 

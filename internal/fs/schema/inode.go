@@ -45,6 +45,10 @@ const (
 	// directory and for every other type. The root is its own parent.
 	AccessFieldParent
 	AccessFieldDevice
+	// AccessFieldProject is the inode of the root directory of the inode's project, or 0.
+	AccessFieldProject
+	// AccessFieldConversionID is random, and not 0, while an entry of a directory may lack the directory's project.
+	AccessFieldConversionID
 	AccessFieldCount
 )
 
@@ -60,6 +64,12 @@ const (
 	StatFieldEntryCount
 	// StatFieldXattrCount is the number of extended attributes.
 	StatFieldXattrCount
+	// StatFieldOwner and StatFieldProject repeat the access key for the store, which counts the usage of
+	// each pair. The former is the user ID plus 1, or 0 in an inode of disk formats 1 to 3 that is not counted yet.
+	StatFieldOwner
+	StatFieldProject
+	// StatFieldMaySpanProjects is 1 in a file that had several links when its project changed.
+	StatFieldMaySpanProjects
 )
 
 // The fields of a directory entry.
