@@ -26,6 +26,9 @@ its middle, truncates it and renames it. The file is at once read through the
 next mount, verified byte by byte and removed. The exit status is 1 after any
 failed call or mismatch.
 
+With --duration, every worker repeats this for the same time, and keeps at most
+4 files. The rate counts the bytes verified within that time, after --warm-up.
+
 To hand off between machines, run the command on each of them with the same
 --run-name and --participants, and a different --participant-index. Each
 verifies the files of the previous one, and all print the combined result.`,
@@ -39,6 +42,9 @@ verifies the files of the previous one, and all print the combined result.`,
 	flags, handoff := command.Flags(), &options.handoff
 	flags.IntVar(&handoff.WorkerCount, "workers", 8, "number of concurrent workers")
 	flags.IntVar(&handoff.FileCount, "files", 1, "number of files that each worker hands off in sequence")
+	addDurationFlag(flags, &handoff.Duration, "duration", 0, "time for which each worker hands off files, instead of --files")
+	addDurationFlag(flags, &handoff.WarmUp, "warm-up", 0, "time under load before --duration begins")
+	command.MarkFlagsMutuallyExclusive("files", "duration")
 	addSizeFlag(flags, &handoff.FileSize, "file-size", 512<<20, "size of a file before it is truncated")
 	addSizeFlag(flags, &handoff.WriteSize, "write-size", 4<<20, "size of each write call")
 	addSizeFlag(flags, &handoff.ReadSize, "read-size", 4<<20, "size of each read call")

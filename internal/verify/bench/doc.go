@@ -21,6 +21,9 @@
 // verifies its own files through its next mount, and does not wait for them: a
 // file that is not visible as soon as its rename returns is a mismatch.
 //
+// With a file count, a worker waits for each file of the previous participant, so the
+// slowest machine sets the rate. With a duration it does not wait (timedWorker).
+//
 // RunMixed, RunAtomicWrites, RunDeadClients and RunReferenceRead use the same ring
 // (runParticipant). The second and third also start nereid processes, to kill them.
 package bench

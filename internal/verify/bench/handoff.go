@@ -18,6 +18,8 @@ type Workload struct {
 	FileSize    int64
 	// SeparatesDirectories gives each worker its own directory, and so its files their own range.
 	SeparatesDirectories bool
+	// Duration replaces FileCount if it is positive: every worker hands off files for WarmUp and then for Duration.
+	WarmUp, Duration time.Duration
 }
 
 // HandoffConfig configures RunHandoff.
@@ -39,6 +41,8 @@ func (c *HandoffConfig) validate() error {
 		return fmt.Errorf("worker count must be at least 1, got %d", c.WorkerCount)
 	case c.FileCount < 1:
 		return fmt.Errorf("file count must be at least 1, got %d", c.FileCount)
+	case c.WarmUp > 0 && c.Duration <= 0:
+		return fmt.Errorf("a warm-up of %v requires a positive duration, got %v", c.WarmUp, c.Duration)
 	case c.FileSize < 1:
 		return fmt.Errorf("file size must be at least 1 byte, got %d", c.FileSize)
 	case c.WriteSize < 1 || c.WriteSize > maximumCallSize:
@@ -74,10 +78,14 @@ func RunHandoff(ctx context.Context, config HandoffConfig) (Result, error) {
 		results := make([]Result, len(workers))
 		var group sync.WaitGroup
 		for index, worker := range workers {
-			group.Go(func() { results[index] = worker.handOffFiles(ctx, startTime) })
+			handOffFiles := worker.handOffFiles
+			if config.Duration > 0 {
+				handOffFiles = (&timedWorker{worker: worker}).handOffFiles
+			}
+			group.Go(func() { results[index] = handOffFiles(ctx, startTime) })
 		}
 		group.Wait()
-		return mergeResults(results), context.Cause(ctx)
+		return mergeResults(results, config.Duration), context.Cause(ctx)
 	})
-	return mergeResults(results), err
+	return mergeResults(results, config.Duration), err
 }

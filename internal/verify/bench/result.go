@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/verify/workload"
 )
@@ -16,11 +17,13 @@ var errMismatch = workload.ErrMismatch
 // Result summarizes a run. A GB is 1e9 bytes.
 type Result struct {
 	// VerifiedGBPerSecond is VerifiedBytes over ElapsedSeconds, so it includes
-	// the time to write, rewrite and read.
+	// the time to write, rewrite and read. In a run with a duration it is MeasuredBytes over that duration.
 	VerifiedGBPerSecond float64 `json:"verified_gb_per_second"`
 	// VerifiedBytes sums the final sizes of the files that were entirely correct.
 	VerifiedBytes     int64 `json:"verified_bytes"`
 	VerifiedFileCount int   `json:"verified_file_count"`
+	// MeasuredBytes is the part of VerifiedBytes that was read within the duration, after the warm-up.
+	MeasuredBytes int64 `json:"measured_bytes,omitempty"`
 	// ElapsedSeconds ends with the last verification, and WriteSeconds with the last rename.
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
 	WriteSeconds   float64 `json:"write_seconds"`
@@ -64,17 +67,21 @@ func (f *Failures) mergeFailures(other Failures) {
 }
 
 // mergeResults combines the results of workers or participants that started together.
-func mergeResults(results []Result) Result {
+// duration is 0 in a run with a fixed file count.
+func mergeResults(results []Result, duration time.Duration) Result {
 	var total Result
 	for _, result := range results {
 		total.VerifiedBytes += result.VerifiedBytes
+		total.MeasuredBytes += result.MeasuredBytes
 		total.VerifiedFileCount += result.VerifiedFileCount
 		total.ElapsedSeconds = max(total.ElapsedSeconds, result.ElapsedSeconds)
 		total.WriteSeconds = max(total.WriteSeconds, result.WriteSeconds)
 		total.LongestStallSeconds = max(total.LongestStallSeconds, result.LongestStallSeconds)
 		total.mergeFailures(result.Failures)
 	}
-	if total.VerifiedBytes > 0 {
+	if duration > 0 {
+		total.VerifiedGBPerSecond = float64(total.MeasuredBytes) / 1e9 / duration.Seconds()
+	} else if total.VerifiedBytes > 0 {
 		total.VerifiedGBPerSecond = float64(total.VerifiedBytes) / 1e9 / total.ElapsedSeconds
 	}
 	return total

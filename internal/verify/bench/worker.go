@@ -30,6 +30,8 @@ type worker struct {
 	// data is page-aligned, so the kernel splits a call into the fewest requests.
 	data   []byte
 	result Result
+	// interval is empty in a run with a fixed file count.
+	interval measuredInterval
 }
 
 func newWorker(run *handoffRun, index int) *worker {
@@ -61,11 +63,16 @@ func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
 	return w.result
 }
 
-func (w *worker) planFile(participantIndex, fileIndex int) (string, workload.Handoff) {
+func (w *worker) getFileName(participantIndex, fileIndex int) string {
 	name := fmt.Sprintf("file-%d-%d-%d", participantIndex, w.index, fileIndex)
 	if w.run.SeparatesDirectories {
 		name = fmt.Sprintf("worker-%d-%d/%s", participantIndex, w.index, name)
 	}
+	return name
+}
+
+func (w *worker) planFile(participantIndex, fileIndex int) (string, workload.Handoff) {
+	name := w.getFileName(participantIndex, fileIndex)
 	return name, newFilePlan(w.run.seeds[participantIndex], name, w.run.FileSize)
 }
 
@@ -130,7 +137,7 @@ func (w *worker) writeContent(ctx context.Context, file *os.File, plan workload.
 	return w.measureCall(file.Sync)
 }
 
-// receiveFile verifies and removes the file at path.
+// receiveFile waits for the file at path, if another participant writes it, and then verifies and removes it.
 func (w *worker) receiveFile(ctx context.Context, path string, plan workload.Handoff) error {
 	if w.run.Participant.Count > 1 {
 		foundPath, err := w.run.Participant.waitForAnyFile(ctx, path, path+failedSuffix)
@@ -138,30 +145,37 @@ func (w *worker) receiveFile(ctx context.Context, path string, plan workload.Han
 			return err // the writer has counted its own failure
 		}
 	}
+	return w.verifyAndRemoveFile(ctx, path, plan)
+}
+
+func (w *worker) verifyAndRemoveFile(ctx context.Context, path string, plan workload.Handoff) error {
 	file, err := w.openFile(path, os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s is not visible after its rename", errMismatch, path)
 	} else if err != nil {
 		return err
 	}
-	if err := errors.Join(w.verifyContent(ctx, file, plan), w.measureCall(file.Close)); err != nil {
+	measuredBytes, err := w.verifyContent(ctx, file, plan)
+	if err := errors.Join(err, w.measureCall(file.Close)); err != nil {
 		return fmt.Errorf("verify %s: %w", path, err)
 	}
 	w.result.VerifiedBytes += plan.GetSize()
+	w.result.MeasuredBytes += measuredBytes
 	w.result.VerifiedFileCount++
 	return w.measureCall(func() error { return os.Remove(path) })
 }
 
-func (w *worker) verifyContent(ctx context.Context, file *os.File, plan workload.Handoff) error {
+// verifyContent returns the number of bytes that it verified within the measured interval.
+func (w *worker) verifyContent(ctx context.Context, file *os.File, plan workload.Handoff) (measuredBytes int64, err error) {
 	var info fs.FileInfo
 	if err := w.measureCall(func() (err error) {
 		info, err = file.Stat()
 		return err
 	}); err != nil {
-		return err
+		return 0, err
 	}
 	if info.Size() != plan.GetSize() {
-		return fmt.Errorf("%w: size %d, expected %d", errMismatch, info.Size(), plan.GetSize())
+		return 0, fmt.Errorf("%w: size %d, expected %d", errMismatch, info.Size(), plan.GetSize())
 	}
 	for offset := int64(0); ctx.Err() == nil; {
 		var length int
@@ -171,16 +185,19 @@ func (w *worker) verifyContent(ctx context.Context, file *os.File, plan workload
 		})
 		switch {
 		case errors.Is(err, io.EOF) && offset == plan.GetSize():
-			return nil
+			return measuredBytes, nil
 		case errors.Is(err, io.EOF):
-			return fmt.Errorf("%w: end of file at offset %d, expected %d", errMismatch, offset, plan.GetSize())
+			return 0, fmt.Errorf("%w: end of file at offset %d, expected %d", errMismatch, offset, plan.GetSize())
 		case err != nil:
-			return err
+			return 0, err
 		}
 		if err := plan.VerifyBytes(w.data[:length], offset); err != nil {
-			return err
+			return 0, err
+		}
+		if w.interval.containsTime(time.Now()) {
+			measuredBytes += int64(length)
 		}
 		offset += int64(length)
 	}
-	return ctx.Err()
+	return 0, ctx.Err()
 }
