@@ -16,7 +16,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
-	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
@@ -252,26 +251,38 @@ func TestNodeThatResumesByItselfFailsTheAttempt(t *testing.T) {
 }
 
 func TestSnapshotIncludesAllOrNoneOfAMultiEntryTransactionDuringASplit(t *testing.T) {
-	const keyCount = kvserver.CostLimit / mvcc.RowCost
+	// An update writes its whole value again. Few large values exceed the limit with far less CPU time than many small ones.
+	const valueLength = 64 << 10
+	const keyCount = kvserver.CostLimit/valueLength + 1
 	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
 		operations := []*wire.Operation{buildIncrement(counterGroups[0])}
+		var reads []*wire.Read
 		for index := range keyCount {
-			operations = append(operations, kvclient.Update(counterGroups[1], fmt.Append(nil, index), kvclient.AddToField(0, 1)))
+			key := fmt.Append(nil, index)
+			f.commit(kvclient.Put(counterGroups[1], key, &wire.Value{Data: make([]byte, valueLength)}))
+			operations, reads = append(operations, kvclient.Update(counterGroups[1], key, kvclient.AddToField(0, 1))), append(reads, kvclient.ReadKey(counterGroups[1], key))
 		}
 		f.initializeCatalog()
-		address, splitGroup := f.GetNodeName(f.WaitForLeader(counterGroups[0])), counterGroups[1]+1
-		// The transaction and the split begin about one log entry before the barrier.
-		intercepted, wait := f.interceptCall(address, int64(slices.Index(attemptCalls, "probe")), time.Millisecond), f.startCreation("snapshot")
-		<-intercepted
-		var split sync.WaitGroup
-		split.Go(func() { f.SplitRange(splitGroup) })
 		f.commit(operations...)
-		split.Wait()
-		snapshot, err := wait()
-		require.NoError(t, err)
-		results, err := f.readAtSnapshot(snapshot, kvclient.ScanKeys(counterGroups[1], nil, nil, 0), kvclient.ReadKey(splitGroup, nil))
-		require.NoError(t, err)
-		require.EqualValues(t, f.readCounter(snapshot, counterGroups[0])*keyCount, len(results[0].Rows))
+		// The transaction and the split begin at each call of an attempt, which is delayed by about one log entry.
+		for callIndex, name := range attemptCalls {
+			address, splitGroup := f.GetNodeName(f.WaitForLeader(counterGroups[0])), counterGroups[1]+100-uint64(callIndex)
+			intercepted, wait := f.interceptCall(address, int64(callIndex), time.Millisecond), f.startCreation(name)
+			<-intercepted
+			var split sync.WaitGroup
+			split.Go(func() { f.SplitRange(splitGroup) })
+			f.commit(operations...)
+			split.Wait()
+			snapshot, err := wait()
+			require.NoError(t, err)
+			results, err := f.readAtSnapshot(snapshot, append(reads, kvclient.ReadKey(splitGroup, nil))...)
+			require.NoError(t, err)
+			expected := f.readCounter(snapshot, counterGroups[0])
+			for index, result := range results[:keyCount] {
+				require.Len(t, result.Value.Data, valueLength)
+				require.Equal(t, expected, result.Value.GetField(0), "key %d in snapshot %s", index, name)
+			}
+		}
 	})
 }
 
