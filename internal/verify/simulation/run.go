@@ -24,6 +24,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
+	"github.com/nereidfs/nereid/internal/verify/simulation/runner"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -63,7 +64,7 @@ type simulation struct {
 	lockHolder *client
 	// inodes holds the inodes that workloads have created, for range faults to aim at.
 	inodes []uint64
-	// snapshotWorkload is nil, or one of workloads. snapshotCount counts its successful creations.
+	// snapshotWorkload is nil, or one of workloads. snapshotCount counts the creations that succeeded during the faults.
 	snapshotWorkload *snapshotWorkload
 	snapshotCount    int
 
@@ -184,7 +185,7 @@ func (s *simulation) runScenario(seed uint64) {
 	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
 	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
 	s.startCluster(seed)
-	s.createWorkloads(seed%firstSlowNodeSeed >= firstSnapshotSeed)
+	s.createWorkloads(runner.TakesSnapshots(seed))
 	ctx, stopMonitor := context.WithCancel(context.Background())
 	var monitor sync.WaitGroup
 	defer monitor.Wait()

@@ -20,13 +20,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const (
-	// The seeds from firstSnapshotSeed to firstSlowNodeSeed add snapshotWorkload to the workloads
-	// that they have drawn. So do the seeds from the sum of both, which also have slow nodes.
-	firstSnapshotSeed = 500_000_000
-	// keptSnapshotCount is the number of snapshots above which the workload deletes one.
-	keptSnapshotCount = 3
-)
+// keptSnapshotCount is the number of snapshots above which the workload deletes one.
+const keptSnapshotCount = 3
 
 // snapshotWorkload creates, reads and deletes named snapshots, while it writes, moves and unlinks files.
 // Each snapshot must show the state of one instant of its creation, and keep showing it.
@@ -137,7 +132,9 @@ func (w *snapshotWorkload) createSnapshot(c *client) error {
 		return err
 	}
 	snapshot.endTime = w.model.advanceTime()
-	w.snapshotCount++
+	if w.faultPhase.Err() == nil {
+		w.snapshotCount++
+	}
 	return w.verifySnapshot(c, snapshot)
 }
 

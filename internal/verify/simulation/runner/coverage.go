@@ -16,6 +16,15 @@ var requiredEvents = []string{
 	"coded", "fallback", "recoded", "reconstructions", "moves", "relocated",
 }
 
+// seedClassEvents are required only of the seeds that enable them, from minClassSeedCount such seeds on.
+var seedClassEvents = map[string]func(seed uint64) bool{"snapshots": TakesSnapshots}
+
+const (
+	minClassSeedCount = 10
+	// seedCountSuffix follows the name of an event in the counter of the seeds that enable it.
+	seedCountSuffix = "-seeds"
+)
+
 var counterPattern = regexp.MustCompile(` ([a-z]+)=([0-9]{1,18})\b`)
 
 // Coverage sums the counters of the summaries of a run, by name.
@@ -27,6 +36,11 @@ func (c Coverage) AddResult(result Result) {
 		count, _ := strconv.Atoi(match[2]) // The pattern admits only numbers.
 		c[match[1]] += count
 	}
+	for name, isEnabled := range seedClassEvents {
+		if isEnabled(result.Seed) {
+			c[name+seedCountSuffix]++
+		}
+	}
 }
 
 // CheckEvents fails a run of runCount seeds in which a required event never occurred.
@@ -34,6 +48,11 @@ func (c Coverage) CheckEvents(runCount int) error {
 	for _, name := range requiredEvents {
 		if c[name] == 0 && runCount >= minCoverageSeedCount {
 			return fmt.Errorf("%d seeds had no %s", runCount, name)
+		}
+	}
+	for name := range seedClassEvents {
+		if seedCount := c[name+seedCountSuffix]; c[name] == 0 && seedCount >= minClassSeedCount {
+			return fmt.Errorf("%d seeds had no %s during their faults", seedCount, name)
 		}
 	}
 	return nil

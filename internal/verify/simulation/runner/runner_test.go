@@ -51,6 +51,17 @@ func TestRunWithoutRevocationsFails(t *testing.T) {
 	require.NoError(t, coverage.CheckEvents(40))
 }
 
+func TestRunOfSnapshotSeedsWithoutSnapshotsFails(t *testing.T) {
+	coverage := Coverage{}
+	for index := range uint64(minClassSeedCount) {
+		require.NoError(t, coverage.CheckEvents(int(index)))
+		coverage.AddResult(Result{Seed: 500_000_000 + index, Summary: "digest=12-34 snapshots=0"})
+	}
+	require.EqualError(t, coverage.CheckEvents(minClassSeedCount), "10 seeds had no snapshots during their faults")
+	coverage.AddResult(Result{Seed: 1_500_000_000, Summary: "digest=56-78 snapshots=1"})
+	require.NoError(t, coverage.CheckEvents(minClassSeedCount+1))
+}
+
 func TestEveryPlantedBugAppliesAndCompiles(t *testing.T) {
 	directories, err := readDirectories(t.Context())
 	require.NoError(t, err)
