@@ -159,7 +159,9 @@ func (l location) createFile(ctx context.Context, cluster *client.Client, source
 	}
 	path := l.path
 	info, err := stat(path)
-	if err == nil && info.IsDir() {
+	// Stat does not enter a snapshot, where BeginReplace gives EROFS.
+	mayBeInSnapshot := l.isCluster && errors.Is(err, fs.ErrNotExist) && strings.Contains(path, "/.snapshots/")
+	if err == nil && info.IsDir() || mayBeInSnapshot && strings.HasSuffix(path, "/") {
 		path = strings.TrimSuffix(path, "/") + "/" + filepath.Base(sourceName)
 		info, err = stat(path)
 	}

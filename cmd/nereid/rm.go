@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -60,6 +61,8 @@ func runRemove(ctx context.Context, options removeOptions, arguments []string) e
 func removePath(ctx context.Context, cluster *client.Client, path string, isRecursive bool) error {
 	info, err := cluster.Lstat(ctx, path)
 	switch {
+	case errors.Is(err, fs.ErrNotExist): // Lstat does not enter a snapshot, where Remove gives EROFS.
+		return cluster.Remove(ctx, path)
 	case err != nil:
 		return err
 	case isRecursive:

@@ -24,7 +24,7 @@ func (f *FileSystem) ResolveParent(ctx context.Context, credentials Credentials,
 		return RootInode, ".", nil
 	}
 	walk := pathWalk{transactor: f.transactor, credentials: credentials, inode: RootInode, names: names, stopsAtParent: true}
-	err = walk.run(ctx)
+	err = f.convertChangeError(ctx, &walk, walk.run(ctx))
 	return walk.parent, walk.name, err
 }
 

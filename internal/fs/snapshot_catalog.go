@@ -47,7 +47,7 @@ func (f *FileSystem) OpenSnapshot(ctx context.Context, name string) (*Snapshot, 
 // ResolveSnapshotPath is ResolvePath that also follows DIRECTORY/.snapshots/NAME, as a mount does. The Snapshot is nil for a live inode.
 func (f *FileSystem) ResolveSnapshotPath(ctx context.Context, credentials Credentials, path string, followsSymlink bool) (*Snapshot, *Attributes, error) {
 	walk, err := f.walkPath(ctx, credentials, path, followsSymlink)
-	if !errors.Is(err, syscall.ENOENT) || walk.name != SnapshotDirectoryName || len(walk.names) == 0 {
+	if !walk.isAtSnapshotName(err) {
 		return nil, walk.attributes, err
 	}
 	snapshot, err := f.OpenSnapshot(ctx, walk.names[0])
@@ -68,4 +68,20 @@ func (f *FileSystem) ResolveSnapshotPath(ctx context.Context, credentials Creden
 	walk.inode, walk.names = directory.Inode, walk.names[1:]
 	attributes, err := snapshot.runWalk(ctx, walk)
 	return snapshot, attributes, err
+}
+
+// isAtSnapshotName reports whether the walk has ended with err because w.names[0] follows the unlisted SnapshotDirectoryName.
+func (w *pathWalk) isAtSnapshotName(err error) bool {
+	return errors.Is(err, syscall.ENOENT) && w.name == SnapshotDirectoryName && len(w.names) > 0
+}
+
+// convertChangeError returns EROFS if the walk for a change has ended with walkErr because it leads into a snapshot.
+func (f *FileSystem) convertChangeError(ctx context.Context, walk *pathWalk, walkErr error) error {
+	if !walk.isAtSnapshotName(walkErr) {
+		return walkErr
+	}
+	if _, err := f.OpenSnapshot(ctx, walk.names[0]); err != nil {
+		return err
+	}
+	return fmt.Errorf("snapshot %q: %w", walk.names[0], syscall.EROFS)
 }

@@ -34,7 +34,7 @@ type SnapshotReader = content.SnapshotReader
 func (s *Snapshot) readValues(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error) {
 	results, err := s.readStore(ctx, reads...)
 	if errors.Is(err, kvclient.ErrNamedSnapshotDeleted) {
-		return nil, fmt.Errorf("snapshot %q has been deleted: %w", s.Name, syscall.ESTALE)
+		return nil, fmt.Errorf("%q: %w: %w", s.Name, kvclient.ErrNamedSnapshotDeleted, syscall.ESTALE)
 	}
 	return results, err
 }

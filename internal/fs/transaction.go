@@ -72,6 +72,7 @@ func (f *FileSystem) BeginWrite(ctx context.Context, credentials Credentials, pa
 	var target *destination
 	switch {
 	case err != nil && !walk.isLastNameMissing:
+		err = f.convertChangeError(ctx, walk, err)
 	case err == nil && walk.access.isDirectory():
 		err = fmt.Errorf("path %q: %w", path, syscall.EISDIR)
 	case err == nil && !replaces:

@@ -164,7 +164,9 @@ func (c *copier) recordResult(ctx context.Context, t task, err error) {
 		return
 	}
 	c.progress.FailedCount.Add(1)
-	if errno := fs.GetErrno(err); errors.Is(err, kvclient.ErrUnavailable) || errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EROFS {
+	errno := fs.GetErrno(err)
+	isUnwritable := errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EROFS
+	if isUnwritable || errors.Is(err, kvclient.ErrUnavailable) || errors.Is(err, kvclient.ErrNamedSnapshotDeleted) {
 		c.abort(fmt.Errorf("stopped at %q: %w", t.path, err))
 	} else {
 		c.ReportFailure(t.path, err)

@@ -109,7 +109,10 @@ func (c *copier) copyEntries(ctx context.Context, t task, computeWritableMode fu
 	defer opened.close()
 	template := task{sourceParent: source, destinationParent: opened.(writableDirectory)}
 	template.unlockParent = func() error { return changeMode(ctx, t, computeWritableMode) }
-	if err := template.changeParent(func() error { return template.destinationParent.removeTemporaryFiles(existingEntries, sourceEntries) }); err != nil {
+	err = template.changeParent(func() error { return template.destinationParent.removeTemporaryFiles(existingEntries, sourceEntries) })
+	if errors.As(err, &displacedFileError{}) {
+		c.recordResult(ctx, t, err)
+	} else if err != nil {
 		return err
 	}
 	var children sync.WaitGroup

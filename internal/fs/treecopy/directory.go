@@ -38,6 +38,7 @@ type writableDirectory interface {
 	// createLink atomically makes target a link to original, which is at originalPath below the destination.
 	createLink(ctx context.Context, target targetName, original *entry, originalPath string) error
 	// removeTemporaryFiles removes those of entries that a killed copy of the same shard has left, unless the source has them too.
+	// It reports each one that it must keep as a displacedFileError.
 	removeTemporaryFiles(entries, sourceEntries map[string]*entry) error
 	// syncFilesystem makes every earlier change durable.
 	syncFilesystem() error

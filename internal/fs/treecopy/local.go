@@ -32,7 +32,7 @@ func OpenLocal(path string, shardIndex int) (Location, error) {
 	if err != nil {
 		return Location{}, fmt.Errorf("open directory %q: %w", parentPath, err)
 	}
-	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1)}
+	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1), exchangePaths: exchangePaths}
 	return Location{parent: localDirectory{parent, tree}, name: name}, nil
 }
 
@@ -89,7 +89,11 @@ func (d descriptor) findEntry(_ context.Context, name string) (*entry, error) {
 }
 
 // localTree is what the directories below one Location share.
-type localTree struct{ rootPath, temporaryPrefix string }
+type localTree struct {
+	rootPath, temporaryPrefix string
+	// exchangePaths is a field so that a test can change a file just before its replacement.
+	exchangePaths func(firstPath, secondPath string) error
+}
 
 // localDirectory implements writableDirectory.
 type localDirectory struct {

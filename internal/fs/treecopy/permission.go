@@ -3,6 +3,7 @@ package treecopy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -21,9 +22,14 @@ func computeExcessReaderBits(t task) uint32 {
 	return t.existing.Mode & (otherReaderBits<<3 | otherReaderBits) &^ allowedBits
 }
 
+// isOwnerAdmitted reports whether the owner of t.existing, who can always change its mode, may read t.source.
+func isOwnerAdmitted(t task) bool {
+	return t.existing.UserID == t.source.UserID || t.existing.UserID == 0 || t.source.Mode&otherReaderBits == otherReaderBits
+}
+
 // restrictDirectory makes the destination private to the owner of the source, if it has readers that the source lacks.
 func restrictDirectory(ctx context.Context, t task) error {
-	isOwnerAllowed := t.existing.UserID == t.source.UserID || t.existing.UserID == 0 || t.source.Mode&otherReaderBits == otherReaderBits
+	isOwnerAllowed := isOwnerAdmitted(t)
 	if isOwnerAllowed && computeExcessReaderBits(t) == 0 {
 		return nil
 	}
@@ -42,9 +48,14 @@ func restrictDirectory(ctx context.Context, t task) error {
 // removeExcessReaders is restrictDirectory for a destination that keeps its other metadata.
 // A directory that is restored from its own snapshot keeps its readers, because its owner has admitted them since.
 func removeExcessReaders(ctx context.Context, t task) error {
+	if isSameDirectory := t.existing.Inode == t.source.Inode && t.existing.BirthTime.Equal(t.source.BirthTime); isSameDirectory {
+		return nil
+	}
+	if isOwnedByCaller := t.existing.UserID == uint32(syscall.Geteuid()); !isOwnedByCaller && !isOwnerAdmitted(t) {
+		return fmt.Errorf("the destination belongs to user %d, expected user %d or root: change its owner first", t.existing.UserID, t.source.UserID)
+	}
 	excessBits := computeExcessReaderBits(t)
-	isSameDirectory := t.existing.Inode == t.source.Inode && t.existing.BirthTime.Equal(t.source.BirthTime)
-	if excessBits == 0 || isSameDirectory {
+	if excessBits == 0 {
 		return nil
 	}
 	return changeMode(ctx, t, func(mode uint32) uint32 { return mode &^ excessBits })

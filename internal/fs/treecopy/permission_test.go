@@ -45,3 +45,15 @@ func TestUpdateRemovesOnlyTheReadersThatTheSourceLacks(t *testing.T) {
 		assertMode("")
 	}
 }
+
+func TestUpdateRefusesADirectoryWhoseOwnerTheSourceDoesNotAdmit(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("chown needs root")
+	}
+	destinationPath := t.TempDir()
+	require.NoError(t, os.Chown(destinationPath, 1000, 1000))
+	require.ErrorContains(t, runUpdate(t, createSource(t, 1), openLocal(t, destinationPath)), "belongs to user 1000")
+	entries, err := os.ReadDir(destinationPath)
+	require.NoError(t, err)
+	assert.Empty(t, entries)
+}

@@ -66,3 +66,18 @@ func checkShardsOfReadOnlyDirectories(t *testing.T, c *cluster, localPath, clust
 	}
 	requireTree(t, describeWholeTree(t, localPath), localPath+"-copy")
 }
+
+func checkChangesOfASnapshot(t *testing.T, c *cluster, localPath, clusterPath, _ string) {
+	runInDirectory(t, localPath, "mkdir directory; touch file")
+	c.runClient("cp", "-r", localPath, clusterPath)
+	c.runClient("snapshot", "create", "frozen")
+	defer c.runClient("snapshot", "delete", "frozen")
+	snapshotPath, filePath := clusterPath+"/.snapshots/frozen", localPath+"/file"
+	for _, arguments := range [][]string{
+		{"rm", snapshotPath + "/file"}, {"rm", "-r", snapshotPath + "/directory"}, {"rm", "-r", snapshotPath}, {"write", snapshotPath + "/file"},
+		{"cp", filePath, snapshotPath + "/new"}, {"cp", filePath, snapshotPath + "/directory/"}, {"cp", "-r", localPath, snapshotPath + "/new"},
+	} {
+		assertFailure(t, c.newClientCommand(nil, arguments...), "read-only file system")
+	}
+	assertFailure(t, c.newClientCommand(nil, "rm", clusterPath+"/.snapshots/absent/file"), "no such file")
+}

@@ -34,7 +34,7 @@ func TestRecursiveCopy(t *testing.T) {
 	started := startCluster(t, 3, 1)
 	for name, runCase := range map[string]func(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string){
 		"migration": checkMigration, "destinations": checkTreeDestinations, "overwrites": checkOverwrites, "refusals": checkCopyRefusals,
-		"fragmented": checkFragmentedCopy, "unprivileged": checkUnprivilegedCopy, "removal": checkRemoval,
+		"fragmented": checkFragmentedCopy, "unprivileged": checkUnprivilegedCopy, "removal": checkRemoval, "read-only": checkChangesOfASnapshot,
 		"update": checkUpdateKeepsPermissions, "links": checkSplitLinks, "index": checkSnapshotDirectoryRefusal, "shards": checkShardsOfReadOnlyDirectories,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,178 @@
+package treecopy
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// timeSuffixFormat appends Replacement.MaxModifyTime to a temporary name that can come to hold a displaced file.
+// The copy that follows a killed one can thus tell whether it may remove that file.
+const timeSuffixFormat = "@%d.%d"
+
+var errOpenForWriting = errors.New("the destination is open for writing, and its replacement would lose the later writes")
+
+// displacedFileError reports a destination file that must stay under a temporary name.
+type displacedFileError struct{ temporaryName string }
+
+func (e displacedFileError) Error() string {
+	return fmt.Sprintf("a destination file changed during its replacement, and is kept in its directory as %q: rename or remove it", e.temporaryName)
+}
+
+func exchangePaths(firstPath, secondPath string) error {
+	return unix.Renameat2(unix.AT_FDCWD, firstPath, unix.AT_FDCWD, secondPath, unix.RENAME_EXCHANGE)
+}
+
+func (d localDirectory) renameEntry(target targetName, oldName, newName string, flags uint) error {
+	return os.NewSyscallError("rename", target.changeParent(func() error {
+		return unix.Renameat2(int(d.descriptor), oldName, int(d.descriptor), newName, flags)
+	}))
+}
+
+// replaceEntry lets create complete an entry under a temporary path, and moves it to target if target.replacement allows that.
+func (d localDirectory) replaceEntry(target targetName, create func(temporaryPath string) error) error {
+	temporaryName := d.temporaryPrefix + rand.Text()
+	err := create(d.getChildPath(temporaryName))
+	if err == nil && target.replacement.MaxModifyTime == nil {
+		err = d.renameEntry(target, temporaryName, target.name, 0)
+	} else if err == nil {
+		err = d.replaceOlderEntry(target, temporaryName)
+	}
+	if err == nil {
+		return nil
+	}
+	return d.removeTemporaryFile(target, temporaryName, err)
+}
+
+// removeTemporaryFile returns result, which may be nil, unless the removal fails.
+func (d localDirectory) removeTemporaryFile(target targetName, temporaryName string, result error) error {
+	if err := target.changeParent(func() error { return unix.Unlink(d.getChildPath(temporaryName)) }); err != nil && !errors.Is(err, unix.ENOENT) {
+		if errors.Is(result, unix.EEXIST) { // The caller would take that for a success.
+			result = nil
+		}
+		return errors.Join(result, fmt.Errorf("remove temporary file %q: %w", temporaryName, err))
+	}
+	return result
+}
+
+func (d localDirectory) replaceOlderEntry(target targetName, temporaryName string) error {
+	// A filesystem without the flags of renameat2, such as NFS, gives EINVAL.
+	if err := d.renameEntry(target, temporaryName, target.name, unix.RENAME_NOREPLACE); !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.EINVAL) {
+		return err
+	}
+	maxModifyTime := *target.replacement.MaxModifyTime
+	markedName := temporaryName + fmt.Sprintf(timeSuffixFormat, maxModifyTime.Unix(), maxModifyTime.Nanosecond())
+	err := d.renameEntry(target, temporaryName, markedName, unix.RENAME_NOREPLACE)
+	if err == nil {
+		temporaryName, err = markedName, d.exchangeOlderEntry(target, markedName)
+	}
+	if errors.Is(err, unix.EINVAL) {
+		if err = d.checkModifyTime(target.name, maxModifyTime); err == nil || errors.Is(err, unix.ENOENT) {
+			err = d.renameEntry(target, temporaryName, target.name, 0)
+		}
+	}
+	if errors.As(err, &displacedFileError{}) {
+		return err
+	}
+	return d.removeTemporaryFile(target, temporaryName, err)
+}
+
+// exchangeOlderEntry leaves a dispensable file under temporaryName, unless it returns a displacedFileError.
+//
+// No system call compares and replaces. The deciding check therefore follows the exchange, when the
+// displaced file can no longer be opened by its name. The first check only makes a reversal rare.
+func (d localDirectory) exchangeOlderEntry(target targetName, temporaryName string) error {
+	maxModifyTime := *target.replacement.MaxModifyTime
+	exchangeEntries := func() error {
+		return target.changeParent(func() error { return d.exchangePaths(d.getChildPath(temporaryName), d.getChildPath(target.name)) })
+	}
+	err := d.checkDispensable(target.name, maxModifyTime)
+	if err == nil {
+		err = os.NewSyscallError("rename", exchangeEntries())
+	}
+	if errors.Is(err, unix.ENOENT) {
+		return d.renameEntry(target, temporaryName, target.name, unix.RENAME_NOREPLACE)
+	} else if err != nil {
+		return err
+	}
+	if err = d.checkDispensable(temporaryName, maxModifyTime); err == nil {
+		return nil
+	}
+	// The copy has had the name meanwhile, and so can have been changed or replaced too.
+	if exchangeEntries() != nil || d.checkDispensable(temporaryName, maxModifyTime) != nil {
+		return displacedFileError{temporaryName}
+	}
+	return err
+}
+
+// checkDispensable fails if the removal of name would lose a change after maxModifyTime, whether past or future.
+func (d localDirectory) checkDispensable(name string, maxModifyTime time.Time) error {
+	opened, err := openDescriptor(d.getChildPath(name), unix.O_NOFOLLOW)
+	if err != nil {
+		return err
+	}
+	defer opened.close()
+	hasWriter := opened.hasWriter() // In the reverse order, a writer could write and close between the two checks.
+	if err := opened.checkModifyTime("", maxModifyTime); err != nil || !hasWriter {
+		return err
+	}
+	return errOpenForWriting
+}
+
+// checkModifyTime gives EEXIST if name was modified after maxModifyTime.
+func (d descriptor) checkModifyTime(name string, maxModifyTime time.Time) error {
+	existing, err := d.findEntry(context.Background(), name)
+	switch {
+	case err != nil:
+		return err
+	case existing.IsDirectory():
+		return fmt.Errorf("the destination exists: %w", unix.EISDIR)
+	case existing.ModifyTime.After(maxModifyTime):
+		return unix.EEXIST
+	default:
+		return nil
+	}
+}
+
+// hasWriter reports a regular file that is open or mapped for writing, because the kernel refuses a read lease on it.
+// Only the owner and root get that answer.
+func (d descriptor) hasWriter() bool {
+	if existing, err := d.findEntry(context.Background(), ""); err != nil || !existing.IsRegular() {
+		return false
+	}
+	opened, err := d.reopenFile("")
+	if err != nil {
+		return false
+	}
+	defer opened.Close()
+	_, err = unix.FcntlInt(opened.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	return errors.Is(err, unix.EAGAIN)
+}
+
+func (d localDirectory) removeTemporaryFiles(entries, sourceEntries map[string]*entry) (displacedErr error) {
+	for name, existing := range entries {
+		switch {
+		case !strings.HasPrefix(name, d.temporaryPrefix) || sourceEntries[name] != nil:
+		case d.isDisplacedFile(name):
+			displacedErr = errors.Join(displacedErr, displacedFileError{name})
+		case !existing.IsDirectory():
+			if err := d.removeTemporaryFile(targetName{}, name, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return displacedErr
+}
+
+func (d localDirectory) isDisplacedFile(temporaryName string) bool {
+	var seconds, nanoseconds int64
+	_, suffix, _ := strings.Cut(temporaryName, "@")
+	_, err := fmt.Sscanf("@"+suffix, timeSuffixFormat, &seconds, &nanoseconds)
+	return err == nil && d.checkDispensable(temporaryName, time.Unix(seconds, nanoseconds)) != nil
+}
