@@ -8,6 +8,7 @@ import (
 	"runtime/pprof"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
@@ -25,6 +26,7 @@ type moveScheduler struct {
 	fuse.RawFileSystem
 	beforeLookup atomic.Pointer[func()]
 	beforeRename func()
+	afterRename  atomic.Pointer[func()]
 	hidesCallers atomic.Bool
 }
 
@@ -40,6 +42,9 @@ func (s *moveScheduler) Lookup(cancel <-chan struct{}, header *fuse.InHeader, na
 
 func (s *moveScheduler) Rename(cancel <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
 	s.beforeRename()
+	if hook := s.afterRename.Swap(nil); hook != nil {
+		defer (*hook)()
+	}
 	return s.RawFileSystem.Rename(cancel, input, oldName, newName)
 }
 
@@ -87,7 +92,7 @@ func TestLookupDuringLocalRenameKeepsDirectoryAttached(t *testing.T) {
 	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory))
 	require.NoError(t, err)
 	require.Equal(t, mountPoint+"/new", path)
-	require.ErrorIs(t, pollError, unix.ENOENT)
+	require.NoError(t, pollError, "the call has begun before the rename")
 }
 
 func TestPathsStayValidDuringLocalExchanges(t *testing.T) {
@@ -126,16 +131,114 @@ func checkLateRevalidation(t *testing.T, hidesCallers bool) error {
 	require.NoError(t, os.Mkdir(oldPath, 0o755))
 	directory := openFile(t, oldPath, unix.O_DIRECTORY)
 	scheduler.beforeLookup.Store(new(func() { assert.NoError(t, unix.Rename(oldPath, newPath)) }))
+	accessError := unix.Access(oldPath, unix.F_OK)
 	require.ErrorIs(t, unix.Access(oldPath, unix.F_OK), unix.ENOENT)
 	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory))
 	require.NoError(t, err)
 	if path != newPath {
 		return fmt.Errorf("the directory has the path %q", path)
 	}
+	require.NoError(t, accessError, "the call has begun before the rename")
 	return nil
 }
 
 func TestLateRevalidationKeepsRenamedDirectoryAttached(t *testing.T) {
 	requireKernelStacks(t)
 	require.NoError(t, checkLateRevalidation(t, false))
+}
+
+// resolveInode returns the inode of path, or 0 if path is absent. The open sends no request after its last LOOKUP.
+func resolveInode(path string) (uint64, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	for errors.Is(err, unix.EINTR) { // The test can delay a rename beyond renameTimeout.
+		descriptor, err = unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	}
+	if errors.Is(err, unix.ENOENT) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer unix.Close(descriptor)
+	var status unix.Stat_t
+	err = unix.Fstat(descriptor, &status)
+	return status.Ino, err
+}
+
+// T227
+func TestCallDuringLocalRenameSeesEarlierRemoteChange(t *testing.T) {
+	var beforeRename atomic.Pointer[func()]
+	scheduler := &moveScheduler{beforeRename: func() { (*beforeRename.Load())() }}
+	mounts := startInterceptedPair(t, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		scheduler.RawFileSystem = handler
+		return scheduler
+	})
+	renameEntry := func(parent, oldName, newName string, flags uint) error {
+		return unix.Renameat2(unix.AT_FDCWD, parent+oldName, unix.AT_FDCWD, parent+newName, flags)
+	}
+	keepEntry := func(string) error { return nil }
+	replaceEntry := func(parent string) error { return renameEntry(parent, "/spare", "/current", 0) }
+	exchangeEntry := func(parent string) error { return renameEntry(parent, "/spare", "/current", unix.RENAME_EXCHANGE) }
+	for typeName, createEntry := range map[string]func(path string) error{
+		"directory": func(path string) error { return os.Mkdir(path, 0o755) },
+		"file":      func(path string) error { return os.WriteFile(path, nil, 0o644) },
+	} {
+		for changeName, change := range map[string]struct{ beforeCommit, afterCommit func(parent string) error }{
+			"none": {keepEntry, keepEntry}, "exchange": {exchangeEntry, keepEntry}, "replacement": {replaceEntry, keepEntry}, "reuse": {keepEntry, replaceEntry},
+		} {
+			for _, flags := range []uint{0, unix.RENAME_EXCHANGE} {
+				name := fmt.Sprint(typeName, "-", changeName, "-", flags)
+				t.Run(name, func(t *testing.T) {
+					parent, remoteParent := mounts.getPaths(name)
+					require.NoError(t, errors.Join(os.Mkdir(parent, 0o755), createEntry(parent+"/current"), createEntry(parent+"/spare"), createEntry(parent+"/target")))
+					var expectedInode, inode atomic.Uint64
+					result := make(chan error, 1)
+					beforeRename.Store(new(func() { assert.NoError(t, change.beforeCommit(remoteParent)) }))
+					scheduler.afterRename.Store(new(func() {
+						assert.NoError(t, change.afterCommit(remoteParent))
+						remoteInode, err := resolveInode(remoteParent + "/current")
+						assert.NoError(t, err)
+						expectedInode.Store(remoteInode)
+						go func() {
+							localInode, err := resolveInode(parent + "/current")
+							inode.Store(localInode)
+							result <- err
+						}()
+						time.Sleep(unblockedCallDelay / 4)
+					}))
+					require.NoError(t, renameEntry(parent, "/current", "/target", flags))
+					require.NoError(t, <-result)
+					require.Equal(t, expectedInode.Load(), inode.Load())
+				})
+			}
+		}
+	}
+}
+
+// T227. The LOOKUP precedes the RENAME request, which moves another directory than the kernel's.
+func TestLateRevalidationSeesEarlierRemoteExchange(t *testing.T) {
+	renaming, revalidating, renamed := newEvent(), newEvent(), newEvent()
+	scheduler := &moveScheduler{beforeRename: func() {
+		renaming.signal()
+		revalidating.wait(t, "LOOKUP request")
+	}}
+	mounts := startInterceptedPair(t, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		scheduler.RawFileSystem = handler
+		return scheduler
+	})
+	path, remotePath := mounts.getPaths("current")
+	require.NoError(t, errors.Join(os.Mkdir(path, 0o755), os.Mkdir(path+".spare", 0o755)))
+	var renamer errgroup.Group
+	renamer.Go(func() error {
+		defer renamed.signal()
+		return unix.Rename(path, path+".moved")
+	})
+	renaming.wait(t, "RENAME request")
+	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, remotePath+".spare", unix.AT_FDCWD, remotePath, unix.RENAME_EXCHANGE))
+	scheduler.beforeLookup.Store(new(func() {
+		revalidating.signal()
+		renamed.wait(t, "end of the rename")
+	}))
+	inode, err := resolveInode(path)
+	require.NoError(t, errors.Join(err, renamer.Wait()))
+	require.Zero(t, inode)
 }

@@ -72,7 +72,7 @@ func (r *Resolver) FinishOwnRename(threadID uint32) (isServed bool, _ error) {
 
 // Rename serves a RENAME with the flags of renameat2. It passes names, not the nodes that the kernel
 // looked up: another mount may have replaced either entry since, and fs checks both in its transaction.
-func (r *Resolver) Rename(ctx context.Context, caller Caller, source, target Location, flags uint32) (err error) {
+func (r *Resolver) Rename(ctx context.Context, caller Caller, source, target Location, flags uint32) error {
 	oldName, newName, isExchange := source.getNodeName(), target.getNodeName(), flags&unix.RENAME_EXCHANGE != 0
 	moved, displaced := r.Nodes.findBinding(oldName), r.Nodes.findBinding(newName)
 	var replaced *Node
@@ -90,17 +90,18 @@ func (r *Resolver) Rename(ctx context.Context, caller Caller, source, target Loc
 			return err
 		}
 	}
+	var result fs.RenameResult
 	if moved != nil {
-		endMove := moved.beginMove(oldName, isExchange)
-		defer func() { endMove(err == nil) }()
+		endMove := moved.beginMove(caller.ThreadID, source, isExchange)
+		defer func() { endMove(result.Inode) }()
 	}
 	if displaced != nil && isExchange {
-		endMove := displaced.beginMove(newName, true)
-		defer func() { endMove(err == nil) }()
+		endMove := displaced.beginMove(caller.ThreadID, target, true)
+		defer func() { endMove(result.ReplacedInode) }()
 	}
 	victim := r.findVictim(caller.ThreadID, newName)
-	if err := r.Nodes.removeRetaining(replaced, func() error {
-		_, err := r.FileSystem.RenameExpecting(ctx, caller.Credentials, source.Parent.Inode, source.Name, target.Parent.Inode, target.Name, flags, victim)
+	if err := r.Nodes.removeRetaining(replaced, func() (err error) {
+		result, err = r.FileSystem.RenameExpecting(ctx, caller.Credentials, source.Parent.Inode, source.Name, target.Parent.Inode, target.Name, flags, victim)
 		return err
 	}); err != nil {
 		return err

@@ -25,6 +25,9 @@ func (n *Node) findChangingDirectory() *fs.Attributes {
 func (r *Resolver) ReadDirectoryAttributes(ctx context.Context, threadID uint32, target *Node) (*fs.Attributes, error) {
 	r.Nodes.grants.RecordRequest(threadID)
 	target.isInstantiated.Store(true)
+	if err := r.waitForChildMove(ctx, threadID, target); err != nil {
+		return nil, err
+	}
 	attributes, err := r.readAttributes(ctx, threadID, target)
 	if err != nil {
 		return nil, err

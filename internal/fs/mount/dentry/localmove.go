@@ -2,37 +2,55 @@ package dentry
 
 // The kernel revalidates a name without the lock of its directory. If that overlaps a rename on this mount and
 // fails, it detaches the entry that the rename has moved: getcwd fails below it, and its bind mounts are gone.
-// So such a LOOKUP gets the moved directory, and the next step of its call fails with ESTALE, as in ascent.go.
-// The kernel then repeats the call. A LOOKUP of any other time may be the first, whose reply would move the entry back.
+// So such a LOOKUP must get the moved directory, which is correct only if the directory has had the name during the call.
+//
+// Each LOOKUP follows a GETATTR of the parent in the same call (journal/design/kernel-entries.md). That GETATTR waits
+// from the RENAME request until the kernel has moved the entry. A call that overlaps has therefore begun before the commit.
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
 // localMove is a RENAME request of a node.
 type localMove struct {
-	oldName nodeName
+	node     *Node
+	oldName  nodeName
+	threadID uint32
 	// isExchange reports that oldName stays, so that a lookup must get the other directory.
 	isExchange bool
-	// isCommitted is set before ended is closed.
-	isCommitted bool
-	ended       chan struct{}
-	// applied is closed once the kernel has moved its entry. barrier starts the call that detects that.
-	applied chan struct{}
-	barrier sync.Once
+	// movedInode is the inode that the store had under oldName, or 0 if the request has failed. It is set before ended is closed.
+	movedInode uint64
+	ended      chan struct{}
+	// released is closed when the GETATTR requests of the parent may continue. releaseOnce starts the task that closes it.
+	released    chan struct{}
+	releaseOnce sync.Once
+	// hasLaterCalls reports that released may have been closed before the kernel has moved its entry.
+	hasLaterCalls atomic.Bool
 }
 
-// beginMove records a RENAME request of n, and returns the function that must precede its reply.
-func (n *Node) beginMove(oldName nodeName, isExchange bool) (endMove func(isCommitted bool)) {
-	move := &localMove{oldName: oldName, isExchange: isExchange, ended: make(chan struct{}), applied: make(chan struct{})}
+// beginMove records a RENAME request of n from source, and returns the function that must precede its reply.
+func (n *Node) beginMove(threadID uint32, source Location, isExchange bool) (endMove func(movedInode uint64)) {
+	move := &localMove{
+		node: n, oldName: source.getNodeName(), threadID: threadID, isExchange: isExchange,
+		ended: make(chan struct{}), released: make(chan struct{}),
+	}
 	n.move.Store(move)
-	return func(isCommitted bool) {
-		move.isCommitted = isCommitted
+	if n.findMove(move.oldName) != nil {
+		source.Parent.childMove.Store(move)
+	}
+	return func(movedInode uint64) {
+		move.movedInode = movedInode
 		n.move.Store(nil)
 		close(move.ended)
 	}
@@ -49,58 +67,98 @@ func (n *Node) findMove(name nodeName) *localMove {
 	return nil
 }
 
-// mayRepeatCall reports false if the call of threadID may already be the repetition, whose ESTALE the program would see.
-// That call continues in the moved directory, as one that has passed it just before the rename.
-func (l *lastLookups) mayRepeatCall(threadID uint32) bool {
-	slot := &l[threadID%lookupSlotCount]
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	if time.Since(slot.repetitionTime) < renameTimeout {
-		return false
+// serveDuringMove serves a LOOKUP that overlaps move, unless its reply may be found, which it has read from the store. Both may be nil.
+func (r *Resolver) serveDuringMove(ctx context.Context, threadID uint32, parent *Node, move *localMove, found *fs.Attributes) (_ Entry, isServed bool, _ error) {
+	if move == nil {
+		return Entry{}, false, nil
 	}
-	slot.repetitionTime = time.Now()
-	return true
-}
-
-// repeatMovedEntry answers such a LOOKUP of threadID in parent.
-func (r *Resolver) repeatMovedEntry(threadID uint32, parent, moved *Node) Entry {
-	r.pathWalks.recordLookup(threadID, parent, nil, nil)
-	if r.lastLookups.mayRepeatCall(threadID) {
-		r.formerParents.Store(threadID, moved)
-	}
-	return r.Nodes.repeatEntry(moved)
-}
-
-// waitForMove reports whether move has succeeded. It then also waits for the kernel, so that the next lookup of the caller cannot overlap it.
-func (r *Resolver) waitForMove(ctx context.Context, parent *Node, move *localMove) bool {
 	select {
 	case <-move.ended:
 	case <-ctx.Done():
-		return false
+		return Entry{}, false, nil
 	}
-	if !move.isCommitted {
-		return false
+	hasMovedNode := move.movedInode == move.node.Inode
+	switch {
+	case move.movedInode == 0:
+		return Entry{}, false, nil
+	case isNodeOf(move.node, found), hasMovedNode && !move.hasLaterCalls.Load():
+		r.pathWalks.recordLookup(threadID, parent, nil, nil)
+		return r.Nodes.repeatEntry(move.node), true, nil
+	case hasMovedNode, r.submounts.hasKnownSubmount(move.node):
+		return Entry{}, true, ErrKeepEntry
 	}
-	move.barrier.Do(func() {
-		r.tasks.StartTask(func() {
-			defer close(move.applied)
-			_ = r.callOnNode(parent, unix.O_RDONLY|unix.O_DIRECTORY, waitForDirectoryLock) // A directory that the kernel has dropped has no rename in progress.
-		})
-	})
-	ctx, cancel := context.WithTimeout(ctx, renameTimeout)
-	defer cancel()
-	select {
-	case <-move.applied:
-	case <-ctx.Done():
-	}
-	return true
+	return Entry{}, false, nil // Another client has moved or removed the directory, which detaches its entry at any other time too.
 }
 
-// waitForDirectoryLock returns once the calls that change the directory of descriptor have ended.
-func waitForDirectoryLock(descriptor int) error {
-	// A listing takes that lock. ReadDir answers EBADF, because the descriptor has no handle.
-	if _, err := unix.Getdents(descriptor, make([]byte, unix.NAME_MAX)); !errors.Is(err, unix.EBADF) && !errors.Is(err, unix.ENOENT) {
-		return err
+// waitForChildMove precedes the reply to a GETATTR of threadID on parent.
+func (r *Resolver) waitForChildMove(ctx context.Context, threadID uint32, parent *Node) error {
+	move := parent.childMove.Load()
+	if move == nil || r.IsOwnThread(threadID) {
+		return nil
 	}
-	return nil
+	move.releaseOnce.Do(func() {
+		releaseCalls := func() {
+			parent.childMove.CompareAndSwap(move, nil)
+			close(move.released)
+		}
+		if hasRenameReturned := threadID == move.threadID && threadID != 0; hasRenameReturned {
+			releaseCalls()
+			return
+		}
+		r.tasks.StartTask(func() {
+			defer releaseCalls()
+			move.hasLaterCalls.Store(r.waitForKernelMove(parent, move) != nil)
+		})
+	})
+	select {
+	case <-move.released:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the rename of %q: %w", move.oldName.name, ctx.Err())
+	}
+}
+
+// waitForKernelMove returns nil once move has failed, or no path walk can find its node under the old name in parent.
+// It polls, because the holder of the lock of parent can be waiting in waitForChildMove.
+func (r *Resolver) waitForKernelMove(parent *Node, move *localMove) error {
+	// An outage that stalls the rename must not stall every path through parent.
+	ctx, cancel := context.WithTimeout(r.ctx, renameTimeout)
+	defer cancel()
+	select {
+	case <-move.ended:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if move.movedInode == 0 {
+		return nil
+	}
+	return r.callOnNode(parent, unix.O_PATH, func(parentDescriptor int) error {
+		descriptor, err := r.Connection.OpenNode(move.node.ID, unix.O_PATH)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(descriptor)
+		for {
+			if hasLeft, err := hasLeftName(descriptor, parentDescriptor, move.oldName.name); hasLeft || err != nil {
+				return err
+			}
+			if !clock.Sleep(ctx, kernelPollInterval) {
+				return ctx.Err()
+			}
+		}
+	})
+}
+
+// hasLeftName reports whether the kernel's entry of descriptor is certain not to be name in parentDescriptor. It sends no request.
+func hasLeftName(descriptor, parentDescriptor int, name string) (bool, error) {
+	// The second read of the parent detects the rename of an ancestor.
+	var paths []string
+	for _, each := range []int{parentDescriptor, descriptor, parentDescriptor} {
+		path, err := os.Readlink(fmt.Sprint("/proc/thread-self/fd/", each))
+		if err != nil {
+			return false, err
+		}
+		paths = append(paths, strings.TrimSuffix(path, " (deleted)"))
+	}
+	return paths[0] == paths[2] && paths[1] != filepath.Join(paths[0], name), nil
 }

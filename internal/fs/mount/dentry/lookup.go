@@ -59,8 +59,9 @@ func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *N
 			return entry, nil
 		}
 	}
-	if move = cmp.Or(move, bound.findMove(name)); move != nil && r.waitForMove(ctx, parent, move) {
-		return r.repeatMovedEntry(threadID, parent, bound), nil
+	move = cmp.Or(move, bound.findMove(name))
+	if entry, isServed, err := r.serveDuringMove(ctx, threadID, parent, move, attributes); isServed {
+		return entry, err
 	}
 	if isDefinite(err) {
 		err = cmp.Or(r.submounts.keepSubmounts(ctx, threadID, parent, name, bound, attributes), err)
@@ -68,12 +69,12 @@ func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *N
 	if isDefinite(err) && !isNodeOf(bound, attributes) {
 		err = cmp.Or(r.submounts.keepFileMounts(ctx, name, last, attributes), err)
 	}
-	if last != nil && !isNodeOf(last, attributes) {
-		if move, isLate := r.isLateRevalidation(threadID, name, last); move != nil && r.waitForMove(ctx, parent, move) {
-			return r.repeatMovedEntry(threadID, parent, last), nil
-		} else if isLate {
-			err = ErrKeepEntry
-		}
+	move, isLate := r.isLateRevalidation(threadID, name, last)
+	if entry, isServed, err := r.serveDuringMove(ctx, threadID, parent, move, attributes); isServed {
+		return entry, err
+	}
+	if isLate && move == nil && !isNodeOf(last, attributes) {
+		err = ErrKeepEntry
 	}
 	if err != nil {
 		r.lastLookups.record(threadID, name, nil, r.Nodes.grantCount.Load())

@@ -53,6 +53,8 @@ type Node struct {
 	inspections    inspectionBudget
 	// move is set while this mount is moving the node, so that name may lag behind the store.
 	move atomic.Pointer[localMove]
+	// childMove is the last move of a directory out of this one, until the kernel has applied it.
+	childMove atomic.Pointer[localMove]
 	// isInPlaceholder is cleared only by startMove. See placeholder.go.
 	isInPlaceholder atomic.Bool
 	// hasFailedMove is set by startFileMove.

@@ -121,8 +121,8 @@ func TestOutdatedLookupKeepsTheNodeOfItsName(t *testing.T) {
 	require.Nil(t, table.lookUp(firstName, previous, 10, true, 0))
 	require.Same(t, current, table.lookUpCurrent(firstName, 11, true, 0))
 
-	endMove := current.beginMove(firstName, true)
+	endMove := current.beginMove(0, Location{table.FindNode(firstName.parentID), firstName.name}, true)
 	require.Nil(t, table.lookUpCurrent(firstName, 12, true, 0), "an exchange has committed, and has yet to bind its names")
-	endMove(false)
+	endMove(0)
 	require.Equal(t, uint64(12), table.lookUpCurrent(firstName, 12, true, 0).Inode)
 }

@@ -2,7 +2,6 @@ package dentry
 
 import (
 	"sync"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
@@ -29,8 +28,6 @@ type lastLookups [lookupSlotCount]struct {
 	grantCount uint64
 	// hasParentLink is set by RecordLink. See ascent.go.
 	hasParentLink bool
-	// repetitionTime is set by mayRepeatCall. See localmove.go.
-	repetitionTime time.Time
 }
 
 // record takes nil as found for a failed lookup.
