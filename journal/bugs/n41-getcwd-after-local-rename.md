@@ -10,6 +10,8 @@ The kernel repeats a call only once, and an independent test showed `ESTALE` dur
 
 **A second fix** (`formerbinding.go`). The script still failed about once in 200 renames, when the mount read the revalidation only after it had answered the RENAME. For a LOOKUP of a directory's last former name, it now reads the caller's kernel stack, which shows `fuse_dentry_revalidate`. That costs two reads in `/proc`.
 
+**A third fix** replaced the `ESTALE`, which did not always prevent a stale answer: [T227](t227-stale-directory-during-rename.md).
+
 **What remains.** A lookup during `RENAME_EXCHANGE`, or one that a reuse of the old name overtakes. A late revalidation whose stack the mount cannot read, as without `CAP_SYS_ADMIN`. It equals a first lookup, and giving that the directory would move the entry back (`d_splice_alias`). The window ends when the renaming thread runs again, and the next lookup of the new name attaches the entry again. No reply is right for both kinds: `fuse_dentry_revalidate` keeps the entry only for success, `EINTR` and `ENOMEM`, and the program sees the last two. `ESTALE`, on which the kernel would repeat the call, was tried for [K9](k9-bind-mounts.md), and detaches the entry on Linux 7.3 too. `TestLateRevalidationOfUninspectableCallerKeepsRenamedDirectoryAttached` is the expected failure.
 
 **Cost.** Those lookups wait for the rename.
