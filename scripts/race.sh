@@ -32,6 +32,9 @@ mkdir -p bin
 rm -rf bin/_pebble
 cp -r --no-preserve=mode "$(go list -m -f '{{.Dir}}' $pebble)" bin/_pebble
 sed -i 's/append(f.n.mu.data, 0)/append(f.n.mu.data, make([]byte, int(ofs)+len(p)-len(f.n.mu.data))...)/' bin/_pebble/vfs/mem_fs.go
+# In race builds, Pebble also formats a stack trace for each table iterator, under a global lock of the runtime.
+# That takes most of the time of a test that reads many keys. A leaked iterator still fails Close, without the trace.
+sed -i 's/stack := debug.Stack()/stack, _ := []byte(nil), debug.Stack/' bin/_pebble/file_cache.go
 cp go.mod go.sum "$work_directory"
 go mod edit -replace "$pebble=$PWD/bin/_pebble" "$work_directory/go.mod"
 
