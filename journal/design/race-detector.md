@@ -25,3 +25,9 @@ The full runs found one race, in a test's own scan function, which several sched
 Two tests of the mount miss their deadlines when instrumented. Pebble's in-memory disk extends a file byte by byte, and the detector checks each. Compiling that one package with `-race=false` failed: the detector then reported races even in the standard library's ECDSA cache.
 
 A list of excluded tests was out of date after one run, in which a new test took 4 minutes and the whole exceeded 8. The script therefore stops each test after a minute, and fails only on a report of the detector. `make test` judges the results.
+
+## Stack traces of iterators
+
+`TestManyUnlinkedFilesAreReclaimedTogether` took 218 to 323 s in CI, against a timeout of 360, and 6 s without the detector. In race builds, Pebble
+calls `debug.Stack` for each table iterator, and the runtime formats that trace under one global lock. The tests' memtables of 256 KiB send most reads
+to tables. Without the trace, the test needs 61 s of CPU time instead of 117 (one run each). The rest of its profile is flat.
