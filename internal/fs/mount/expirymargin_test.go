@@ -16,10 +16,10 @@ func (f *remoteFile) hasExpiryMargin() bool { return f.mount.GetExpiryMargin(f.w
 func TestManyDirtyFilesGetAnExpiryMarginUntilTheyAreClosed(t *testing.T) {
 	requireWritableMappings(t)
 	file := startRemoteFile(t)
+	mapper := startMapperProcess(t)
 	storeByte := func(t *testing.T, path string) {
 		writeFile(t, path, []byte("?"))
-		_, mapping := mapForWriting(t, path, 1)
-		copyInKernel(t, mapping, []byte("!"))
+		mapper.mapForWriting(t, path, 1).storeByte(t, 0, '!')
 	}
 	storeByte(t, file.path)
 	t.Run("open", func(t *testing.T) {
@@ -35,10 +35,11 @@ func TestLargeWritableMappingGetsAnExpiryMargin(t *testing.T) {
 	requireWritableMappings(t)
 	const length = 1024 * mebibyte
 	file := startRemoteFile(t)
+	mapper := startMapperProcess(t)
 	require.NoError(t, os.Truncate(file.path, length))
-	_, mapping := mapForWriting(t, file.path, length)
+	mapping := mapper.mapForWriting(t, file.path, length)
 	for offset := 0; offset < length && !file.hasExpiryMargin(); offset += mebibyte {
-		require.NoError(t, unix.Madvise(mapping[offset:][:mebibyte], unix.MADV_POPULATE_READ))
+		require.NoError(t, mapping.getInterval(offset, mebibyte).populatePages())
 	}
 	waitUntil(t, "the subscription has a margin", file.hasExpiryMargin)
 }
@@ -48,18 +49,19 @@ func TestManyMappingsOfCachedPagesGetAnExpiryMargin(t *testing.T) {
 	requireWritableMappings(t)
 	const length, mappingCount = 20 * mebibyte, 1000
 	file := startRemoteFile(t)
+	mapper := startMapperProcess(t)
 	require.NoError(t, os.Truncate(file.path, length))
 	t.Run("first open", func(t *testing.T) {
-		mapping := mapFile(t, openFile(t, file.path, unix.O_RDONLY), length, unix.PROT_READ, unix.MAP_SHARED)
-		require.NoError(t, unix.Madvise(mapping, unix.MADV_POPULATE_READ))
+		mapping := mapper.mapFile(t, mapper.openFile(t, file.path, unix.O_RDONLY), length, unix.PROT_READ)
+		require.NoError(t, mapping.populatePages())
 	})
 	waitUntil(t, "the file is closed", func() bool { return len(file.mount.GetFileSystem().ListCaches(file.writer.GetInode())) == 0 })
-	descriptor := openFile(t, file.path, unix.O_RDONLY)
+	descriptor := mapper.openFile(t, file.path, unix.O_RDONLY)
 	require.False(t, file.hasExpiryMargin())
-	var mapping []byte
+	var mapping childMapping
 	for range mappingCount {
-		mapping = mapFile(t, descriptor, length, unix.PROT_READ, unix.MAP_SHARED)
+		mapping = mapper.mapFile(t, descriptor, length, unix.PROT_READ)
 	}
 	// The scan omits a process with few resident pages, and a stall of the machine can drop them.
-	waitUntil(t, "the subscription has a margin", func() bool { return unix.Madvise(mapping, unix.MADV_POPULATE_READ) == nil && file.hasExpiryMargin() })
+	waitUntil(t, "the subscription has a margin", func() bool { return mapping.populatePages() == nil && file.hasExpiryMargin() })
 }

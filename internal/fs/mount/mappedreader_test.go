@@ -44,8 +44,8 @@ func startMappedWriter(t *testing.T, path string) (storeBytes func()) {
 	return func() { runStep() }
 }
 
-// startMappingProgram runs a Python program that prints an empty line, and then length bytes for each line of its input.
-func startMappingProgram(t *testing.T, program string, length int, arguments ...string) (runStep func() []byte) {
+// startPythonProgram runs a program that exits at the end of its input, which is closed at the end of the test.
+func startPythonProgram(t *testing.T, program string, arguments ...string) (io.Writer, *bufio.Reader) {
 	command := exec.Command("python3", append([]string{"-c", program}, arguments...)...)
 	command.Stderr = t.Output()
 	input, err := command.StdinPipe()
@@ -54,8 +54,13 @@ func startMappingProgram(t *testing.T, program string, length int, arguments ...
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { assert.NoError(t, errors.Join(input.Close(), command.Wait())) })
-	output := bufio.NewReader(pipe)
-	_, err = output.ReadString('\n')
+	return input, bufio.NewReader(pipe)
+}
+
+// startMappingProgram runs a Python program that prints an empty line, and then length bytes for each line of its input.
+func startMappingProgram(t *testing.T, program string, length int, arguments ...string) (runStep func() []byte) {
+	input, output := startPythonProgram(t, program, arguments...)
+	_, err := output.ReadString('\n')
 	require.NoError(t, err)
 	return func() []byte {
 		data := make([]byte, length)

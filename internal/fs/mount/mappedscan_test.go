@@ -14,12 +14,13 @@ func TestScanOfAMappingNeedsFewRequests(t *testing.T) {
 	// The kernel's default readahead would make 32 requests.
 	const fileSize, maxRequestCount = 4 * mebibyte, 16
 	file := startRemoteFile(t)
-	mapping := mapFile(t, openFile(t, file.path, unix.O_RDONLY), fileSize-100, unix.PROT_READ, unix.MAP_SHARED)
+	mapper := startMapperProcess(t)
+	mapping := mapper.mapFile(t, mapper.openFile(t, file.path, unix.O_RDONLY), fileSize-100, unix.PROT_READ)
 	file.repeatUntilNoLapse(t, file.mount.GetFileSystem(), func() func() {
-		expected := generateBytes(len(mapping))
+		expected := generateBytes(mapping.length)
 		file.write(t, expected, 0)
 		initialCount := file.mount.CountMappedPageReads()
-		requireMapped(t, expected, mapping)
+		mapping.requireBytes(t, expected)
 		requestCount := file.mount.CountMappedPageReads() - initialCount
 		return func() { assert.LessOrEqual(t, requestCount, uint64(maxRequestCount)) }
 	})

@@ -25,18 +25,19 @@ func TestAsynchronousReadIntoMappingSurvivesTheLimitOfPageCopies(t *testing.T) {
 	}), openFileSystem(t, file.cluster), mountPoint)
 	started.LimitPageCopies(smallCopyLimit)
 	file.write(t, generateBytes(2*mebibyte), 0)
+	mapper := startMapperProcess(t)
 	writeFile(t, mountPoint+"/input", []byte("!"))
-	input := openFile(t, mountPoint+"/input", unix.O_RDONLY|unix.O_DIRECT)
-	descriptor, mapping := mapForWriting(t, mountPoint+"/file", 2*mebibyte)
+	input := mapper.openFile(t, mountPoint+"/input", unix.O_RDONLY|unix.O_DIRECT)
+	descriptor, mapping := openFile(t, mountPoint+"/file", unix.O_RDWR), mapper.mapForWriting(t, mountPoint+"/file", 2*mebibyte)
 	file.repeatUntilNoLapse(t, started.GetFileSystem(), func() func() {
 		writeAt(t, descriptor, []byte("?"), 0)
 		request, release := blockNextCall(t, &hooks.beforeRead)
-		hooks.calls.Go(func() { assert.Equal(t, 1, runAIO(t, asyncRequest{descriptor: input, data: mapping[:1]})) })
+		waitForCount := mapping.getInterval(0, 1).startAsynchronousRead(t, input)
 		request.wait(t, "asynchronous read")
-		assert.NoError(t, loadInKernel(t, mapping))
+		assert.Equal(t, mapping.length, len(mapping.loadBytes(t)))
 		waitUntil(t, "the copies are within the limit", func() bool { return started.CountPageCopies() <= smallCopyLimit })
 		release()
-		hooks.calls.Wait()
+		assert.Equal(t, 1, waitForCount())
 		stored := readAt(t, descriptor, 1, 0)
 		return func() { assert.Equal(t, "!", string(stored)) }
 	})
@@ -47,36 +48,20 @@ func TestStoresAndRemoteWritesToPagesWithSpilledCopiesAllSurvive(t *testing.T) {
 	file, expected := startRemoteFile(t), generateBytes(2*mebibyte)
 	file.mount.LimitPageCopies(smallCopyLimit)
 	file.write(t, expected, 0)
-	_, mapping := mapForWriting(t, file.path, len(expected))
-	requireMapped(t, expected, mapping)
+	mapping := startMapperProcess(t).mapForWriting(t, file.path, len(expected))
+	mapping.requireBytes(t, expected)
 	for offset := 0; offset < len(expected); offset += 32 * os.Getpagesize() {
 		expected[offset]++
-		copyInKernel(t, mapping[offset:][:1], expected[offset:][:1])
+		mapping.storeByte(t, offset, expected[offset])
 	}
 	for offset := 1; offset < len(expected); offset += 64 * os.Getpagesize() {
 		expected[offset]++
 		file.write(t, expected[offset:][:1], int64(offset))
 	}
-	requireMapped(t, expected, mapping)
-	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	mapping.requireBytes(t, expected)
+	require.NoError(t, mapping.syncStores())
 	requireContent(t, file.path, expected)
 }
-
-// copyMappingProgram copies its mapping up to the first failed fault. The kernel repeats that
-// fault under the mmap_lock of its process, which must therefore not be the process that serves the mount.
-const copyMappingProgram = `
-import errno, mmap, os, sys
-mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
-output = os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT)
-print(flush=True)
-for _ in sys.stdin:
-    try:
-        length = os.pwrite(output, mapping, 0)
-    except OSError as error:
-        assert error.errno == errno.EFAULT, error
-        length = 0
-    print("short" if length < len(mapping) else "whole", end="", flush=True)
-`
 
 func TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted(t *testing.T) {
 	requireWritableMappings(t)
@@ -84,19 +69,19 @@ func TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted(t *testing.T) {
 	file.mount.LimitPageCopies(smallCopyLimit)
 	file.mount.SetSpillDirectory(t.TempDir() + "/missing")
 	file.write(t, expected, 0)
-	copyMapping := startMappingProgram(t, copyMappingProgram, len("short"), file.path, t.TempDir()+"/copy")
-	descriptor, mapping := mapForWriting(t, file.path, len(expected))
+	mapping := startMapperProcess(t).mapForWriting(t, file.path, len(expected))
+	descriptor := openFile(t, file.path, unix.O_RDWR)
 	expected[0]++
-	copyInKernel(t, mapping[:1], expected[:1])
+	mapping.storeByte(t, 0, expected[0])
 	file.repeatUntilNoLapse(t, file.mount.GetFileSystem(), func() func() {
-		result := string(copyMapping())
-		return func() { require.Equal(t, "short", result) }
+		length := len(mapping.loadBytes(t))
+		return func() { require.Less(t, length, mapping.length) }
 	})
-	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	require.NoError(t, mapping.syncStores())
 	requireContent(t, file.path, expected)
 
 	require.NoError(t, unix.Ftruncate(descriptor, 0))
 	waitUntil(t, "the copies of the evicted pages are freed", func() bool { return file.mount.CountPageCopies() <= smallCopyLimit })
 	require.NoError(t, unix.Ftruncate(descriptor, int64(len(expected))))
-	require.NoError(t, loadInKernel(t, mapping[len(mapping)-1:]))
+	mapping.getInterval(mapping.length-1, 1).requireBytes(t, []byte{0})
 }
