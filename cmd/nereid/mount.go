@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nereidfs/nereid/internal/base/diskcache"
+	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/cluster/connection"
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
@@ -17,6 +19,7 @@ type mountOptions struct {
 	flags           fusedev.Flags
 	allowSplitCalls bool
 	snapshotName    string
+	diskCache       diskcache.Config
 }
 
 func newMountCommand() *cobra.Command {
@@ -31,6 +34,9 @@ the process receives SIGINT or SIGTERM.`,
 			if command.Flags().Changed("snapshot") && options.snapshotName == "" {
 				return errors.New("--snapshot is empty")
 			}
+			if options.diskCache.Path == "" && (command.Flags().Changed("cache-directory") || command.Flags().Changed("cache-directory-size")) {
+				return errors.New("--cache-directory is empty or missing")
+			}
 			return nil
 		},
 		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runMount(ctx, options, arguments[0]) }),
@@ -40,6 +46,9 @@ the process receives SIGINT or SIGTERM.`,
 	command.Flags().BoolVar(&options.flags.ForbidsExecution, "no-exec", false, "refuse to execute programs from this mount")
 	command.Flags().BoolVar(&options.allowSplitCalls, "allow-split-calls", false,
 		"serve callers outside the PID namespace, and AIO and io_uring calls over 32 MiB, atomically only per kernel request")
+	command.Flags().StringVar(&options.diskCache.Path, "cache-directory", "", "also cache the bytes of files in the local `DIRECTORY`, across remounts")
+	addSizeFlagWithMinimum(command.Flags(), &options.diskCache.MaxBytes, "cache-directory-size", 0, minReadCacheBytes,
+		"most disk space for --cache-directory (default: half of the free space)")
 	options.connection.addFlags(command.Flags())
 	options.daemon.addFlags(command.Flags(), defaultMountMemoryTarget)
 	return command
@@ -61,6 +70,7 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	defer stop()
 	session, err := connection.Open(ctx, clientConfig, connection.Options{
 		Network: daemon.network, Logger: daemon.logger, UsesLeases: true, Name: mountPoint, MaxReadCacheBytes: options.daemon.getMaxReadCacheBytes(),
+		DiskCache: options.diskCache,
 	})
 	if err != nil {
 		return err
@@ -80,7 +90,10 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	if err := leaveStartingSession(); err != nil {
 		return errors.Join(err, mounted.Unmount())
 	}
-	daemon.exportMetrics(mounted.WriteMetrics)
+	daemon.exportMetrics(func(w metrics.Writer) {
+		mounted.WriteMetrics(w)
+		session.DiskCache.WriteMetrics(w)
+	})
 	daemon.reportReady("mount_point", mountPoint)
 
 	unmounted := make(chan struct{})

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/base/diskcache"
 	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
@@ -22,7 +23,8 @@ type Config struct {
 	CacheBytes        int64
 	MaxReadCacheBytes int64
 	StagingBytes      int64
-	// Relocation is that of content.Config.
+	// DiskCache and Relocation are those of content.Config.
+	DiskCache  *diskcache.Cache
 	Relocation content.Relocation
 }
 
@@ -55,7 +57,8 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 	fileSystem := &FileSystem{
 		transactor: newTransactor(config.KV),
 		content: content.New(content.Config{
-			KV: config.KV, CacheBytes: config.CacheBytes, MaxReadCacheBytes: config.MaxReadCacheBytes, StagingBytes: config.StagingBytes, Relocation: config.Relocation,
+			KV: config.KV, CacheBytes: config.CacheBytes, MaxReadCacheBytes: config.MaxReadCacheBytes, StagingBytes: config.StagingBytes,
+			DiskCache: config.DiskCache, Relocation: config.Relocation,
 		}),
 		logger:         logger,
 		session:        clientSession,

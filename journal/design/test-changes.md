@@ -385,9 +385,10 @@ A reviewer who wrote none of these changes compared each with its former version
 
 ## Not yet reviewed
 
-`TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted` hung once under the race detector, so completely that its own timeout printed nothing. Its failing fault ran in the mount's process, where another test had deadlocked on `mmap_lock`. That cause is inferred, not traced. A child process now makes the fault. It starts before the test opens the file, as the review of a first version required. The assertions and limits are the same.
+`TestFaultWithoutSpaceForItsCopyFailsUntilPagesAreEvicted` hung once under the race detector, so completely that its own timeout printed nothing. Its failing fault ran in the mount's process, where another test had deadlocked on `mmap_lock`. That cause is inferred, not traced. A child process now makes the fault. It starts before the test opens the file, as the review of a first version required. A second review found that version weaker: the fault failed in one mapping, while the `msync` and the recovery were checked in another. One mapping of the child now has all three again, and the last load also checks its byte.
 
-That review also found 235fb0c and c423094 stricter, and these gaps, by reading:
+The other six tests of `pagecopies_test.go`, `expirymargin_test.go` and `mappedscan_test.go` now use the same child (`mapperProcess`). Their assertions and limits are the same, except that a short load no longer passes. About 30 other tests still map a file in the mount's process.
+
+The first review also found 235fb0c and c423094 stricter, and this gap, by reading:
 
 - Since 5cb5cec, CI simulates 200 snapshot seeds, without the check that a snapshot occurred, and none with slow nodes.
-- A fault that races with an expiry's drop could deadlock in the same way in the other tests of `pagecopies_test.go`, and in those of `expirymargin_test.go` and `mappedscan_test.go`.

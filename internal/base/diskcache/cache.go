@@ -156,10 +156,10 @@ func (c *Cache) recordError(err error) {
 	}
 }
 
-// WriteMetrics writes the figures of the one cache of a process.
+// WriteMetrics writes the figures of the one cache of a process, which are 0 if it has none.
 func (c *Cache) WriteMetrics(w metrics.Writer) {
 	if c == nil {
-		return
+		c = &Cache{directory: &directory{}}
 	}
 	w.WriteGauge("disk_cache_bytes", "Disk space of the cache directory.", float64(c.directory.index.getByteCount()))
 	w.WriteGauge("disk_cache_limit_bytes", "The size to which the cache directory may grow.", float64(c.directory.limitBytes.Load()))

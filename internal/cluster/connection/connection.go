@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/base/diskcache"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
@@ -24,7 +25,9 @@ type Connection struct {
 	KV *kvclient.Client
 	// FileSystem is nil with Options.OmitsSession.
 	FileSystem *fs.FileSystem
-	client     *Client
+	// DiskCache is nil without Options.DiskCache.
+	DiskCache *diskcache.Cache
+	client    *Client
 }
 
 // Options configures a Connection.
@@ -35,6 +38,8 @@ type Options struct {
 	UsesLeases bool
 	// MaxReadCacheBytes is that of fs.Config.
 	MaxReadCacheBytes int64
+	// DiskCache is ignored without a Path. Its Namespace becomes the cluster ID.
+	DiskCache diskcache.Config
 	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
 	OmitsSession bool
 	// OutlastsOutage makes Open wait for a majority and a filesystem until its context ends, instead of for one timeout.
@@ -57,20 +62,26 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	}
 	kvConfig.DetectsRestore = true
 	kvClient := kvclient.New(kvConfig)
-	var fileSystem *fs.FileSystem
+	opened := &Connection{KV: kvClient, client: dialed}
 	err = fs.WaitUntilFormatted(ctx, kvClient)
 	for options.OutlastsOutage && (kvclient.IsOutage(err) || errors.Is(err, fs.ErrNotFormatted)) && ctx.Err() == nil {
 		err = fs.WaitUntilFormatted(ctx, kvClient)
 	}
+	if err == nil && options.DiskCache.Path != "" {
+		options.DiskCache.Namespace = dialed.RPC.GetAdoptedClusterID()
+		if opened.DiskCache, err = diskcache.Open(options.DiskCache, options.Logger); err != nil {
+			opened.Close()
+			return nil, err
+		}
+	}
 	if err == nil && !options.OmitsSession {
-		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger, MaxReadCacheBytes: options.MaxReadCacheBytes})
+		opened.FileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger, MaxReadCacheBytes: options.MaxReadCacheBytes, DiskCache: opened.DiskCache})
 	}
 	if err != nil {
-		kvClient.Close()
-		dialed.Close()
+		opened.Close()
 		return nil, fmt.Errorf("connect to the cluster at %s: %w", strings.Join(dialed.Addresses, ", "), err)
 	}
-	return &Connection{KV: kvClient, FileSystem: fileSystem, client: dialed}, nil
+	return opened, nil
 }
 
 // Close ends the session, which releases its open files and locks.
@@ -78,6 +89,7 @@ func (c *Connection) Close() {
 	if c.FileSystem != nil {
 		c.FileSystem.Close()
 	}
+	c.DiskCache.Close()
 	c.KV.Close()
 	c.client.Close()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/bytecache"
+	"github.com/nereidfs/nereid/internal/base/diskcache"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -101,11 +102,16 @@ func (s *Store) readPiece(ctx context.Context, file fetchedFile, piece *wire.Ext
 }
 
 func (s *Store) fetchPiece(ctx context.Context, inode uint64, piece *wire.Extent) (*buffer.Buffer, error) {
+	source := diskcache.Key{inode, piece.SourceId}
+	if data := s.diskCache.Find(source, piece.SourceOffset, int(piece.Length)); data != nil {
+		return data, nil
+	}
 	data, err := s.chunks.ReadBytes(ctx, schema.GetExtentGroup(inode, piece),
 		schema.IntentPrefix(inode, piece.SourceId, piece.SourceOffset), piece.SourceOffset, int(piece.Length))
 	if err != nil {
 		return nil, fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", piece.Length, piece.Offset, inode, err)
 	}
 	s.fetchedBytes.Add(piece.Length)
+	s.diskCache.Add(source, piece.SourceOffset, data)
 	return data, nil
 }

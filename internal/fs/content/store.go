@@ -10,6 +10,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/bytecache"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/base/diskcache"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -61,6 +62,8 @@ type Config struct {
 	CacheBytes int64
 	// MaxReadCacheBytes limits a further cache of the bytes that were read, which follows the available memory. 0 disables it.
 	MaxReadCacheBytes int64
+	// DiskCache, which is borrowed and may be nil, gets all fetched bytes.
+	DiskCache *diskcache.Cache
 	// RequiresCode makes staging fail with chunkclient.ErrNotCoded instead of falling back to the replicated space.
 	RequiresCode bool
 	// IsBackground makes the staged chunks yield to those of clients at each node.
@@ -77,6 +80,7 @@ type Store struct {
 	fetchBudget      *budget
 	checkpointBudget *budget
 	cache            *cache
+	diskCache        *diskcache.Cache
 	fetchedBytes     atomic.Int64
 	appends          appendBatcher
 	requiresCode     bool
@@ -107,6 +111,7 @@ func New(config Config) *Store {
 		fetchBudget:      newBudget(config.KV, fetchBytes),
 		checkpointBudget: newBudget(config.KV, checkpointBytes),
 		cache:            newCache(cmp.Or(config.CacheBytes, defaultCacheBytes), config.MaxReadCacheBytes),
+		diskCache:        config.DiskCache,
 	}
 	store.tasks, store.lifetime = concurrent.NewGroup()
 	return store

@@ -38,6 +38,7 @@ type Client struct {
 	faultInjector FaultInjector // nil outside simulations
 	name          string        // empty unless SetName was called
 	listRelays    func() []string
+	adopter       clusterAdopter
 
 	// permanentFailure is set once a server has answered with ErrRevoked or ErrStateLost. Every later call fails with it.
 	permanentFailure atomic.Pointer[error]
@@ -67,7 +68,7 @@ func NewClient(config ClientConfig) *Client {
 	}
 	switch client.greet = config.Greet; {
 	case config.AdoptsClusterID:
-		client.greet = (&clusterAdopter{client: client}).greetServer
+		client.adopter.client, client.greet = client, client.adopter.greetServer
 	case config.Greet == nil:
 		client.greet = greetAnyCluster
 	}

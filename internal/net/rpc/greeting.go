@@ -56,6 +56,13 @@ type clusterAdopter struct {
 	clusterID uint64
 }
 
+// GetAdoptedClusterID returns the ID of ClientConfig.AdoptsClusterID, or 0 until an active node has answered.
+func (c *Client) GetAdoptedClusterID() uint64 {
+	c.adopter.mutex.Lock()
+	defer c.adopter.mutex.Unlock()
+	return c.adopter.clusterID
+}
+
 func (a *clusterAdopter) greetServer(exchange Exchange) error {
 	a.mutex.Lock()
 	greeting := &wire.Greeting{ClusterId: a.clusterID, AdoptsClusterId: a.clusterID == 0}
