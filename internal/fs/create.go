@@ -126,7 +126,7 @@ func (a *attempt) addInode(credentials Credentials, directory, template accessRe
 		return accessRecord{}, err
 	}
 	access := template
-	access.userID, access.groupID = credentials.UserID, credentials.GroupID
+	access.userID, access.groupID, access.project = credentials.UserID, credentials.GroupID, directory.project
 	if directory.mode&syscall.S_ISGID != 0 {
 		access.groupID = directory.groupID
 		if access.isDirectory() {
@@ -140,7 +140,10 @@ func (a *attempt) addInode(credentials Credentials, directory, template accessRe
 }
 
 func buildInode(access accessRecord, linkCount int64) []*wire.Operation {
-	changes := []*wire.FieldChange{kvclient.SetField(schema.StatFieldLinkCount, linkCount)}
+	changes := []*wire.FieldChange{kvclient.SetField(schema.StatFieldLinkCount, linkCount), kvclient.SetField(schema.StatFieldOwner, schema.EncodeOwner(access.userID))}
+	if access.project != 0 {
+		changes = append(changes, kvclient.SetField(schema.StatFieldProject, int64(access.project)))
+	}
 	for _, fieldIndex := range timeFields {
 		changes = append(changes, kvclient.SetFieldToTimestamp(fieldIndex))
 	}

@@ -117,6 +117,7 @@ func (a *attempt) addImportedInode(credentials Credentials, directory accessReco
 		return access, err
 	}
 	a.putAccess(access)
+	a.chargeOwner(access, credentials.UserID)
 	for offset, data := range imported.DataByOffset {
 		extent := &wire.Extent{Offset: offset, Length: int64(len(data)), Data: data}
 		a.addMutations(kvclient.WriteExtent(inode, schema.StatKey(), &wire.WriteExtent{Mode: wire.WriteExtent_AT_OFFSET, Extent: extent}))

@@ -68,6 +68,7 @@ func (f *FileSystem) SetAttributes(ctx context.Context, credentials Credentials,
 		}
 		if access != oldAccess {
 			a.putAccess(access)
+			a.chargeOwner(access, oldAccess.userID)
 		}
 		timeChanges := appendTimeChange(nil, schema.StatFieldAccessTime, changes.AccessTime, changes.SetsAccessTimeToNow)
 		timeChanges = appendTimeChange(timeChanges, schema.StatFieldModifyTime, changes.ModifyTime, changes.SetsModifyTimeToNow)
@@ -78,6 +79,14 @@ func (f *FileSystem) SetAttributes(ctx context.Context, credentials Credentials,
 		return nil, err
 	}
 	return makeAttributes(access, outcome.Values[len(outcome.Values)-1]), nil
+}
+
+// chargeOwner moves the usage of an inode to the owner in access. An inode that is not counted yet stays so.
+func (a *attempt) chargeOwner(access accessRecord, oldUserID uint32) {
+	if access.userID != oldUserID {
+		change := kvclient.Update(access.inode, schema.StatKey(), kvclient.SetField(schema.StatFieldOwner, schema.EncodeOwner(access.userID)))
+		a.addMutations(change.WithGuards(kvclient.FieldAtLeast(schema.StatFieldOwner, 1)))
+	}
 }
 
 func (a *attempt) truncateFile(credentials Credentials, access accessRecord, size int64, file *File) error {

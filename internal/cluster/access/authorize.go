@@ -38,6 +38,8 @@ func authorizeRangeRequest(caller certificate.Identity, request *wire.RangeReque
 		return fmt.Errorf("%w: %v cannot prepare or resolve a transaction, which requires the node role", rpc.ErrAccessDenied, caller)
 	case caller.Role != certificate.RoleAdmin && slices.ContainsFunc(request.GetTransaction().GetOperations(), isCatalogOperation):
 		return fmt.Errorf("%w: %v cannot change snapshots, which requires the admin role", rpc.ErrAccessDenied, caller)
+	case caller.Role != certificate.RoleAdmin && slices.ContainsFunc(request.GetTransaction().GetOperations(), isQuotaOperation):
+		return fmt.Errorf("%w: %v cannot change quotas, which requires the admin role", rpc.ErrAccessDenied, caller)
 	case caller.Role != certificate.RoleReadOnly:
 		return nil
 	case !isReaderRequest(request, uint64(caller.ID)):
@@ -49,6 +51,8 @@ func authorizeRangeRequest(caller certificate.Identity, request *wire.RangeReque
 func isCatalogOperation(operation *wire.Operation) bool {
 	return operation.GetGroup() == wire.SnapshotCatalogGroup
 }
+
+func isQuotaOperation(operation *wire.Operation) bool { return operation.GetGroup() == wire.QuotaGroup }
 
 func getRequestID(request *wire.RangeRequest) *wire.RequestID {
 	if settle := request.GetSettle(); settle != nil {
@@ -65,7 +69,7 @@ func isReaderRequest(request *wire.RangeRequest, ownerID uint64) bool {
 		return false
 	}
 	switch body := request.Body.(type) {
-	case nil, *wire.RangeRequest_ReadBytes, *wire.RangeRequest_Hold, *wire.RangeRequest_Checksum, *wire.RangeRequest_Settle:
+	case nil, *wire.RangeRequest_ReadBytes, *wire.RangeRequest_Hold, *wire.RangeRequest_Checksum, *wire.RangeRequest_Usage, *wire.RangeRequest_Settle:
 		return true
 	case *wire.RangeRequest_Watch:
 		return body.Watch.GetPendingChange() == nil

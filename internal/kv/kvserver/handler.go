@@ -139,6 +139,8 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		response.Outcome, err = r.resolveLock(ctx, group, body.Resolve)
 	case *wire.RangeRequest_LogKey:
 		response.Log, err = r.serveLogKey(ctx, group, body.LogKey)
+	case *wire.RangeRequest_Usage:
+		response.Usage, err = r.reportUsage(ctx, group, body.Usage)
 	case *wire.RangeRequest_Checksum:
 		response.Checksum, response.LastGroup, err = r.computeChecksum(ctx, group, body.Checksum.Timestamp)
 	}

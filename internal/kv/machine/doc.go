@@ -22,6 +22,7 @@
 //     has no effect. The ID of a delegation gets an outcome when it ends.
 //   - The keys of delegations' logs (also storage.TableLock). See package recordlog.
 //   - Holds and named snapshots, in wire.RangeState, which keep superseded versions.
+//   - Counters of usage, in wire.RangeState and storage.TableUsage. See usage.go.
 //
 // Every row belongs to a group, and both halves of a split start from the same
 // wire.RangeState, so they inherit every fence.

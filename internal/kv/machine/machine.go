@@ -76,6 +76,7 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 		return fmt.Errorf("decode the state of range %016x: %w", descriptor.RangeId, err)
 	}
 	m.history.load(m.state)
+	m.dropForeignUsage()
 	// GarbageTimestamp bounds the IDs of the stored outcomes, until a collection has passed it with Floor.
 	m.cache, m.outcomes = mvcc.Cache{}, outcomeFilter{baseTimestamp: max(m.state.GarbageTimestamp, m.state.Floor)}
 	for lock := range m.ListLocks() {

@@ -75,6 +75,11 @@ func (w *Writer) mutateKey(operation *wire.Operation, previous *wire.Value, prog
 	case *wire.Operation_ClearMarks:
 		next = w.clearMarks(NewSpan(group, key, mutation.ClearMarks.EndKey), mutation.ClearMarks.BeforeTimestamp, progress)
 		return w.Get(group, key), next
+	case *wire.Operation_AddUsage:
+		for _, counter := range mutation.AddUsage.Counters {
+			w.observer.ObserveUsage(counter.GetAccount(), counter.GetUsage())
+		}
+		return previous, nil
 	case nil, *wire.Operation_Delegate, *wire.Operation_Checkpoint: // Package machine keeps the delegations.
 		return w.changeMark(group, key, previous, operation.MarkChange), nil
 	default:

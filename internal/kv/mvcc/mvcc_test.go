@@ -44,6 +44,8 @@ func (s *testStore) ObserveHistory(int64) {}
 
 func (s *testStore) ObserveRetention(*wire.Retention) {}
 
+func (s *testStore) ObserveUsage(wire.Account, wire.Usage) {}
+
 func (s *testStore) ObserveWrite(_ uint64, _ []byte, sizeDifference int64) {
 	s.sizeBytes += sizeDifference
 }

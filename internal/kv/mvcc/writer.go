@@ -19,6 +19,8 @@ type Observer interface {
 	ObserveHistory(sizeDifference int64)
 	// ObserveRetention reports a new row of the retained index, or with nil, a deleted one.
 	ObserveRetention(retention *wire.Retention)
+	// ObserveUsage reports by how much the usage of account changed.
+	ObserveUsage(account wire.Account, difference wire.Usage)
 	// ObserveWrite reports that key has a new version, and by how much the size of the range changed.
 	ObserveWrite(group uint64, key []byte, sizeDifference int64)
 }
@@ -92,7 +94,7 @@ func (w *Writer) writeVersion(group uint64, key []byte, previous, value *wire.Va
 	w.writeRow(group, key, previous, value)
 }
 
-// writeRow stores value as it is, and keeps the work index in step with it.
+// writeRow stores value as it is, and keeps the work index and the usage in step with it.
 func (w *Writer) writeRow(group uint64, key []byte, previous, value *wire.Value) {
 	w.storeLatestRow(engine.EncodeKey(engine.TableLatest, group, key), value)
 	w.cache.storeValue(group, key, value)
@@ -102,6 +104,9 @@ func (w *Writer) writeRow(group uint64, key []byte, previous, value *wire.Value)
 		w.DeleteEngineRow(engine.EncodeKey(engine.TableMark, group, key))
 	}
 	w.updateRetainedIndex(group, key, previous, value)
+	if wire.IsCountedKey(group, key) {
+		w.reportUsage(previous, value)
+	}
 	w.observer.ObserveWrite(group, key, GetRowSize(key, value)-GetRowSize(key, previous))
 }
 

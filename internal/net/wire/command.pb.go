@@ -627,7 +627,8 @@ type RangeState struct {
 	// history_bytes is the part of size_bytes that is superseded versions.
 	HistoryBytes int64 `protobuf:"varint,8,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	// history_garbage_timestamp is garbage_timestamp for the superseded versions that no named snapshot needs.
-	HistoryGarbageTimestamp int64 `protobuf:"varint,9,opt,name=history_garbage_timestamp,json=historyGarbageTimestamp,proto3" json:"history_garbage_timestamp,omitempty"`
+	HistoryGarbageTimestamp int64       `protobuf:"varint,9,opt,name=history_garbage_timestamp,json=historyGarbageTimestamp,proto3" json:"history_garbage_timestamp,omitempty"`
+	Usage                   *RangeUsage `protobuf:"bytes,14,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -737,6 +738,13 @@ func (x *RangeState) GetHistoryGarbageTimestamp() int64 {
 		return x.HistoryGarbageTimestamp
 	}
 	return 0
+}
+
+func (x *RangeState) GetUsage() *RangeUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
 }
 
 // Hold makes the groups [first_group, last_group] readable at any timestamp from since_timestamp on.
@@ -1043,7 +1051,7 @@ var File_internal_net_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a&internal/net/wire/named_snapshot.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xa8\x06\n" +
+	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a&internal/net/wire/named_snapshot.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\x1a\x1dinternal/net/wire/usage.proto\"\xa8\x06\n" +
 	"\aCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1f\n" +
@@ -1093,7 +1101,7 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\x10difference_bytes\x18\x02 \x01(\x12R\x0fdifferenceBytes\x128\n" +
-	"\x18history_difference_bytes\x18\x03 \x01(\x12R\x16historyDifferenceBytes\"\xe8\x03\n" +
+	"\x18history_difference_bytes\x18\x03 \x01(\x12R\x16historyDifferenceBytes\"\x97\x04\n" +
 	"\n" +
 	"RangeState\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
@@ -1107,7 +1115,8 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\tproposers\x18< \x03(\v2\x15.nereid.wire.ProposerR\tproposers\x12D\n" +
 	"\x0fnamed_snapshots\x18\a \x01(\v2\x1b.nereid.wire.RangeSnapshotsR\x0enamedSnapshots\x12#\n" +
 	"\rhistory_bytes\x18\b \x01(\x03R\fhistoryBytes\x12:\n" +
-	"\x19history_garbage_timestamp\x18\t \x01(\x03R\x17historyGarbageTimestamp\"\x98\x02\n" +
+	"\x19history_garbage_timestamp\x18\t \x01(\x03R\x17historyGarbageTimestamp\x12-\n" +
+	"\x05usage\x18\x0e \x01(\v2\x17.nereid.wire.RangeUsageR\x05usage\"\x98\x02\n" +
 	"\x04Hold\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x06R\x06holdId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -1176,8 +1185,9 @@ var file_internal_net_wire_command_proto_goTypes = []any{
 	(*Outcome)(nil),              // 17: nereid.wire.Outcome
 	(*Proposer)(nil),             // 18: nereid.wire.Proposer
 	(*RangeSnapshots)(nil),       // 19: nereid.wire.RangeSnapshots
-	(*Delegation)(nil),           // 20: nereid.wire.Delegation
-	(*LogDescriptor)(nil),        // 21: nereid.wire.LogDescriptor
+	(*RangeUsage)(nil),           // 20: nereid.wire.RangeUsage
+	(*Delegation)(nil),           // 21: nereid.wire.Delegation
+	(*LogDescriptor)(nil),        // 22: nereid.wire.LogDescriptor
 }
 var file_internal_net_wire_command_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.Command.commit:type_name -> nereid.wire.CommitCommand
@@ -1201,16 +1211,17 @@ var file_internal_net_wire_command_proto_depIdxs = []int32{
 	7,  // 18: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
 	18, // 19: nereid.wire.RangeState.proposers:type_name -> nereid.wire.Proposer
 	19, // 20: nereid.wire.RangeState.named_snapshots:type_name -> nereid.wire.RangeSnapshots
-	12, // 21: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
-	10, // 22: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
-	20, // 23: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
-	21, // 24: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
-	9,  // 25: nereid.wire.LockRow.continuation:type_name -> nereid.wire.Continuation
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 21: nereid.wire.RangeState.usage:type_name -> nereid.wire.RangeUsage
+	12, // 22: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
+	10, // 23: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
+	21, // 24: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
+	22, // 25: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
+	9,  // 26: nereid.wire.LockRow.continuation:type_name -> nereid.wire.Continuation
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_command_proto_init() }
@@ -1222,6 +1233,7 @@ func file_internal_net_wire_command_proto_init() {
 	file_internal_net_wire_named_snapshot_proto_init()
 	file_internal_net_wire_request_proto_init()
 	file_internal_net_wire_transaction_proto_init()
+	file_internal_net_wire_usage_proto_init()
 	file_internal_net_wire_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_Prepare)(nil),

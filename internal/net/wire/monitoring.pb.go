@@ -109,8 +109,10 @@ type ConditionResponse struct {
 	HasDivergedStore bool `protobuf:"varint,61,opt,name=has_diverged_store,json=hasDivergedStore,proto3" json:"has_diverged_store,omitempty"`
 	// snapshot_catalog is set on the node that leads its range, once it exists.
 	SnapshotCatalog *SnapshotCatalog `protobuf:"bytes,80,opt,name=snapshot_catalog,json=snapshotCatalog,proto3" json:"snapshot_catalog,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// usage is set on the node that leads the range of the quotas, once every metadata range has reported.
+	Usage         *UsageSummary `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -300,6 +302,13 @@ func (x *ConditionResponse) GetHasDivergedStore() bool {
 func (x *ConditionResponse) GetSnapshotCatalog() *SnapshotCatalog {
 	if x != nil {
 		return x.SnapshotCatalog
+	}
+	return nil
+}
+
+func (x *ConditionResponse) GetUsage() *UsageSummary {
+	if x != nil {
+		return x.Usage
 	}
 	return nil
 }
@@ -646,10 +655,9 @@ var File_internal_net_wire_monitoring_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a&internal/net/wire/named_snapshot.proto\x1a\x1finternal/net/wire/payload.proto\"D\n" +
+	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a&internal/net/wire/named_snapshot.proto\x1a\x1finternal/net/wire/payload.proto\x1a\x1dinternal/net/wire/usage.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xd1\n" +
-	"\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\x82\v\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -675,7 +683,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x12has_damaged_chunks\x18. \x01(\bR\x10hasDamagedChunks\x125\n" +
 	"\x17range_ids_without_space\x182 \x03(\x06R\x14rangeIdsWithoutSpace\x12,\n" +
 	"\x12has_diverged_store\x18= \x01(\bR\x10hasDivergedStore\x12G\n" +
-	"\x10snapshot_catalog\x18P \x01(\v2\x1c.nereid.wire.SnapshotCatalogR\x0fsnapshotCatalog\x1aA\n" +
+	"\x10snapshot_catalog\x18P \x01(\v2\x1c.nereid.wire.SnapshotCatalogR\x0fsnapshotCatalog\x12/\n" +
+	"\x05usage\x18Z \x01(\v2\x19.nereid.wire.UsageSummaryR\x05usage\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +
@@ -737,21 +746,23 @@ var file_internal_net_wire_monitoring_proto_goTypes = []any{
 	(*ActivityResponse_Range)(nil),     // 7: nereid.wire.ActivityResponse.Range
 	(*ActivityResponse_Client)(nil),    // 8: nereid.wire.ActivityResponse.Client
 	(*SnapshotCatalog)(nil),            // 9: nereid.wire.SnapshotCatalog
-	(*PayloadBacklog)(nil),             // 10: nereid.wire.PayloadBacklog
+	(*UsageSummary)(nil),               // 10: nereid.wire.UsageSummary
+	(*PayloadBacklog)(nil),             // 11: nereid.wire.PayloadBacklog
 }
 var file_internal_net_wire_monitoring_proto_depIdxs = []int32{
 	4,  // 0: nereid.wire.ConditionResponse.range_size_bytes:type_name -> nereid.wire.ConditionResponse.RangeSizeBytesEntry
 	5,  // 1: nereid.wire.ConditionResponse.backlogs:type_name -> nereid.wire.ConditionResponse.BacklogsEntry
 	9,  // 2: nereid.wire.ConditionResponse.snapshot_catalog:type_name -> nereid.wire.SnapshotCatalog
-	6,  // 3: nereid.wire.ActivityResponse.operations:type_name -> nereid.wire.ActivityResponse.Operation
-	7,  // 4: nereid.wire.ActivityResponse.ranges:type_name -> nereid.wire.ActivityResponse.Range
-	8,  // 5: nereid.wire.ActivityResponse.clients:type_name -> nereid.wire.ActivityResponse.Client
-	10, // 6: nereid.wire.ConditionResponse.BacklogsEntry.value:type_name -> nereid.wire.PayloadBacklog
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 3: nereid.wire.ConditionResponse.usage:type_name -> nereid.wire.UsageSummary
+	6,  // 4: nereid.wire.ActivityResponse.operations:type_name -> nereid.wire.ActivityResponse.Operation
+	7,  // 5: nereid.wire.ActivityResponse.ranges:type_name -> nereid.wire.ActivityResponse.Range
+	8,  // 6: nereid.wire.ActivityResponse.clients:type_name -> nereid.wire.ActivityResponse.Client
+	11, // 7: nereid.wire.ConditionResponse.BacklogsEntry.value:type_name -> nereid.wire.PayloadBacklog
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_monitoring_proto_init() }
@@ -761,6 +772,7 @@ func file_internal_net_wire_monitoring_proto_init() {
 	}
 	file_internal_net_wire_named_snapshot_proto_init()
 	file_internal_net_wire_payload_proto_init()
+	file_internal_net_wire_usage_proto_init()
 	file_internal_net_wire_monitoring_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

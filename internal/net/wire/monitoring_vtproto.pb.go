@@ -60,6 +60,7 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.HasDamagedChunks = m.HasDamagedChunks
 	r.HasDivergedStore = m.HasDivergedStore
 	r.SnapshotCatalog = m.SnapshotCatalog.CloneVT()
+	r.Usage = m.Usage.CloneVT()
 	if rhs := m.SessionCount; rhs != nil {
 		tmpVal := *rhs
 		r.SessionCount = &tmpVal
@@ -292,6 +293,18 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Usage != nil {
+		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.SnapshotCatalog != nil {
 		size, err := m.SnapshotCatalog.MarshalToSizedBufferVT(dAtA[:i])
@@ -928,6 +941,10 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	}
 	if m.SnapshotCatalog != nil {
 		l = m.SnapshotCatalog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Usage != nil {
+		l = m.Usage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1845,6 +1862,42 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 				m.SnapshotCatalog = &SnapshotCatalog{}
 			}
 			if err := m.SnapshotCatalog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Usage == nil {
+				m.Usage = &UsageSummary{}
+			}
+			if err := m.Usage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -706,8 +706,10 @@ type FileSpace struct {
 	CapacityBytes  uint64 `protobuf:"varint,1,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	UsedBytes      uint64 `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	AvailableBytes uint64 `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// inode_count is some seconds old, or 0 if the node has just started.
+	InodeCount    uint64 `protobuf:"varint,4,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileSpace) Reset() {
@@ -757,6 +759,13 @@ func (x *FileSpace) GetUsedBytes() uint64 {
 func (x *FileSpace) GetAvailableBytes() uint64 {
 	if x != nil {
 		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *FileSpace) GetInodeCount() uint64 {
+	if x != nil {
+		return x.InodeCount
 	}
 	return 0
 }
@@ -915,12 +924,14 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x16lacks_space_for_copies\x18\a \x01(\bR\x13lacksSpaceForCopies\x1aB\n" +
 	"\x14AvailableSharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9b\x01\n" +
 	"\tFileSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\"\xd0\x01\n" +
+	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
+	"\vinode_count\x18\x04 \x01(\x04R\n" +
+	"inodeCount\"\xd0\x01\n" +
 	"\x10PayloadReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x16\n" +

@@ -236,6 +236,7 @@ func (m *FileSpace) CloneVT() *FileSpace {
 	r.CapacityBytes = m.CapacityBytes
 	r.UsedBytes = m.UsedBytes
 	r.AvailableBytes = m.AvailableBytes
+	r.InodeCount = m.InodeCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -858,6 +859,11 @@ func (m *FileSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InodeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AvailableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableBytes))
 		i--
@@ -1179,6 +1185,9 @@ func (m *FileSpace) SizeVT() (n int) {
 	}
 	if m.AvailableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableBytes))
+	}
+	if m.InodeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2569,6 +2578,25 @@ func (m *FileSpace) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeCount", wireType)
+			}
+			m.InodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -163,6 +163,7 @@ type RangeRequest struct {
 	//	*RangeRequest_Checksum
 	//	*RangeRequest_Reserve
 	//	*RangeRequest_LogKey
+	//	*RangeRequest_Usage
 	Body isRangeRequest_Body `protobuf_oneof:"body"`
 	// unreachable_node_id, if not 0, is a node that the sender cannot reach. Its followers forward the request to it.
 	UnreachableNodeId uint64 `protobuf:"fixed64,13,opt,name=unreachable_node_id,json=unreachableNodeId,proto3" json:"unreachable_node_id,omitempty"`
@@ -336,6 +337,15 @@ func (x *RangeRequest) GetLogKey() *LogKeyRequest {
 	return nil
 }
 
+func (x *RangeRequest) GetUsage() *UsageRequest {
+	if x != nil {
+		if x, ok := x.Body.(*RangeRequest_Usage); ok {
+			return x.Usage
+		}
+	}
+	return nil
+}
+
 func (x *RangeRequest) GetUnreachableNodeId() uint64 {
 	if x != nil {
 		return x.UnreachableNodeId
@@ -416,6 +426,10 @@ type RangeRequest_LogKey struct {
 	LogKey *LogKeyRequest `protobuf:"bytes,50,opt,name=log_key,json=logKey,proto3,oneof"`
 }
 
+type RangeRequest_Usage struct {
+	Usage *UsageRequest `protobuf:"bytes,90,opt,name=usage,proto3,oneof"`
+}
+
 func (*RangeRequest_Transaction) isRangeRequest_Body() {}
 
 func (*RangeRequest_Read) isRangeRequest_Body() {}
@@ -439,6 +453,8 @@ func (*RangeRequest_Checksum) isRangeRequest_Body() {}
 func (*RangeRequest_Reserve) isRangeRequest_Body() {}
 
 func (*RangeRequest_LogKey) isRangeRequest_Body() {}
+
+func (*RangeRequest_Usage) isRangeRequest_Body() {}
 
 // ReserveRequest makes the leader delay the transactions that change key, unless they have a reservation_id.
 type ReserveRequest struct {
@@ -652,7 +668,8 @@ type RangeResponse struct {
 	// last_command is set by a leader. Nothing in the response is later.
 	LastCommand *AppliedCommand `protobuf:"bytes,60,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
 	// is_locality_busy reports many write delegations among the groups that differ from the request's only in their LocalityBits.
-	IsLocalityBusy bool `protobuf:"varint,51,opt,name=is_locality_busy,json=isLocalityBusy,proto3" json:"is_locality_busy,omitempty"`
+	IsLocalityBusy bool         `protobuf:"varint,51,opt,name=is_locality_busy,json=isLocalityBusy,proto3" json:"is_locality_busy,omitempty"`
+	Usage          *UsageReport `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -776,6 +793,13 @@ func (x *RangeResponse) GetIsLocalityBusy() bool {
 		return x.IsLocalityBusy
 	}
 	return false
+}
+
+func (x *RangeResponse) GetUsage() *UsageReport {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
 }
 
 // RangeError reports a request that this replica did not complete.
@@ -2504,7 +2528,7 @@ var File_internal_net_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a&internal/net/wire/named_snapshot.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xd0\a\n" +
+	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a&internal/net/wire/named_snapshot.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\x1a\x1dinternal/net/wire/usage.proto\"\x83\b\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -2521,7 +2545,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\aresolve\x18\v \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolve\x12:\n" +
 	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x127\n" +
 	"\areserve\x18\x0e \x01(\v2\x1b.nereid.wire.ReserveRequestH\x00R\areserve\x125\n" +
-	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12.\n" +
+	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x121\n" +
+	"\x05usage\x18Z \x01(\v2\x19.nereid.wire.UsageRequestH\x00R\x05usage\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
 	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReads\x12F\n" +
 	"\x10observed_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\x0fobservedCommand\x12\x1b\n" +
@@ -2540,7 +2565,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\vfirst_group\x18\x03 \x01(\x06R\n" +
 	"firstGroup\x12\x1d\n" +
 	"\n" +
-	"last_group\x18\x04 \x01(\x06R\tlastGroup\"\xe9\x04\n" +
+	"last_group\x18\x04 \x01(\x06R\tlastGroup\"\x99\x05\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12)\n" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x12-\n" +
@@ -2555,7 +2580,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\x12,\n" +
 	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12>\n" +
 	"\flast_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\vlastCommand\x12(\n" +
-	"\x10is_locality_busy\x183 \x01(\bR\x0eisLocalityBusy\"\xbf\x02\n" +
+	"\x10is_locality_busy\x183 \x01(\bR\x0eisLocalityBusy\x12.\n" +
+	"\x05usage\x18Z \x01(\v2\x18.nereid.wire.UsageReportR\x05usage\"\xbf\x02\n" +
 	"\n" +
 	"RangeError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.nereid.wire.RangeError.CodeR\x04code\x12\x18\n" +
@@ -2759,16 +2785,18 @@ var file_internal_net_wire_request_proto_goTypes = []any{
 	(*ChecksumRequest)(nil),    // 29: nereid.wire.ChecksumRequest
 	(*Transaction)(nil),        // 30: nereid.wire.Transaction
 	(*LogKeyRequest)(nil),      // 31: nereid.wire.LogKeyRequest
-	(*Outcome)(nil),            // 32: nereid.wire.Outcome
-	(*LogDescriptor)(nil),      // 33: nereid.wire.LogDescriptor
-	(*Route)(nil),              // 34: nereid.wire.Route
-	(*RequestID)(nil),          // 35: nereid.wire.RequestID
-	(*NamedSnapshotScan)(nil),  // 36: nereid.wire.NamedSnapshotScan
-	(*Value)(nil),              // 37: nereid.wire.Value
-	(*Extent)(nil),             // 38: nereid.wire.Extent
-	(*SnapshotTimestamps)(nil), // 39: nereid.wire.SnapshotTimestamps
-	(*PayloadReference)(nil),   // 40: nereid.wire.PayloadReference
-	(*Operation)(nil),          // 41: nereid.wire.Operation
+	(*UsageRequest)(nil),       // 32: nereid.wire.UsageRequest
+	(*Outcome)(nil),            // 33: nereid.wire.Outcome
+	(*LogDescriptor)(nil),      // 34: nereid.wire.LogDescriptor
+	(*UsageReport)(nil),        // 35: nereid.wire.UsageReport
+	(*Route)(nil),              // 36: nereid.wire.Route
+	(*RequestID)(nil),          // 37: nereid.wire.RequestID
+	(*NamedSnapshotScan)(nil),  // 38: nereid.wire.NamedSnapshotScan
+	(*Value)(nil),              // 39: nereid.wire.Value
+	(*Extent)(nil),             // 40: nereid.wire.Extent
+	(*SnapshotTimestamps)(nil), // 41: nereid.wire.SnapshotTimestamps
+	(*PayloadReference)(nil),   // 42: nereid.wire.PayloadReference
+	(*Operation)(nil),          // 43: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
 	30, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
@@ -2783,52 +2811,54 @@ var file_internal_net_wire_request_proto_depIdxs = []int32{
 	29, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
 	3,  // 10: nereid.wire.RangeRequest.reserve:type_name -> nereid.wire.ReserveRequest
 	31, // 11: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
-	9,  // 12: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
-	5,  // 13: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
-	4,  // 14: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
-	7,  // 15: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	32, // 16: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	17, // 17: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	22, // 18: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
-	12, // 19: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
-	33, // 20: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
-	5,  // 21: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
-	0,  // 22: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	34, // 23: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	9,  // 24: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	35, // 25: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
-	14, // 26: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	15, // 27: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	13, // 28: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	11, // 29: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	36, // 30: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
-	10, // 31: nereid.wire.Read.reference:type_name -> nereid.wire.Reference
-	37, // 32: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	37, // 33: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	16, // 34: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	38, // 35: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	18, // 36: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	17, // 37: nereid.wire.ReadResult.referenced_results:type_name -> nereid.wire.ReadResult
-	35, // 38: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
-	39, // 39: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
-	38, // 40: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	9,  // 41: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	12, // 42: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	40, // 43: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
-	12, // 44: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	35, // 45: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	35, // 46: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	35, // 47: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 48: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	35, // 49: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	35, // 50: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	41, // 51: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	35, // 52: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	32, // 12: nereid.wire.RangeRequest.usage:type_name -> nereid.wire.UsageRequest
+	9,  // 13: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
+	5,  // 14: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
+	4,  // 15: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
+	7,  // 16: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
+	33, // 17: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	17, // 18: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	22, // 19: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
+	12, // 20: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
+	34, // 21: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
+	5,  // 22: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
+	35, // 23: nereid.wire.RangeResponse.usage:type_name -> nereid.wire.UsageReport
+	0,  // 24: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
+	36, // 25: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	9,  // 26: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	37, // 27: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
+	14, // 28: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	15, // 29: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	13, // 30: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	11, // 31: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	38, // 32: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
+	10, // 33: nereid.wire.Read.reference:type_name -> nereid.wire.Reference
+	39, // 34: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	39, // 35: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	16, // 36: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	40, // 37: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	18, // 38: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	17, // 39: nereid.wire.ReadResult.referenced_results:type_name -> nereid.wire.ReadResult
+	37, // 40: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	41, // 41: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
+	40, // 42: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	9,  // 43: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	12, // 44: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	42, // 45: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
+	12, // 46: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	37, // 47: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	37, // 48: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	37, // 49: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 50: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	37, // 51: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	37, // 52: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	43, // 53: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	37, // 54: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -2840,6 +2870,7 @@ func file_internal_net_wire_request_proto_init() {
 	file_internal_net_wire_named_snapshot_proto_init()
 	file_internal_net_wire_range_proto_init()
 	file_internal_net_wire_transaction_proto_init()
+	file_internal_net_wire_usage_proto_init()
 	file_internal_net_wire_request_proto_msgTypes[0].OneofWrappers = []any{
 		(*RangeRequest_Transaction)(nil),
 		(*RangeRequest_Read)(nil),
@@ -2853,6 +2884,7 @@ func file_internal_net_wire_request_proto_init() {
 		(*RangeRequest_Checksum)(nil),
 		(*RangeRequest_Reserve)(nil),
 		(*RangeRequest_LogKey)(nil),
+		(*RangeRequest_Usage)(nil),
 	}
 	file_internal_net_wire_request_proto_msgTypes[7].OneofWrappers = []any{
 		(*Read_Scan)(nil),

@@ -633,6 +633,7 @@ type Operation struct {
 	//	*Operation_ClearMarks
 	//	*Operation_Delegate
 	//	*Operation_Checkpoint
+	//	*Operation_AddUsage
 	Mutation isOperation_Mutation `protobuf_oneof:"mutation"`
 	// mark_change adds an existing key to the work index or removes it. By itself
 	// it does not change Value.timestamp.
@@ -786,6 +787,15 @@ func (x *Operation) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
+func (x *Operation) GetAddUsage() *AddUsage {
+	if x != nil {
+		if x, ok := x.Mutation.(*Operation_AddUsage); ok {
+			return x.AddUsage
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetMarkChange() Operation_MarkChange {
 	if x != nil {
 		return x.MarkChange
@@ -853,6 +863,10 @@ type Operation_Checkpoint struct {
 	Checkpoint *Checkpoint `protobuf:"bytes,41,opt,name=checkpoint,proto3,oneof"`
 }
 
+type Operation_AddUsage struct {
+	AddUsage *AddUsage `protobuf:"bytes,90,opt,name=add_usage,json=addUsage,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Mutation() {}
 
 func (*Operation_Delete) isOperation_Mutation() {}
@@ -868,6 +882,8 @@ func (*Operation_ClearMarks) isOperation_Mutation() {}
 func (*Operation_Delegate) isOperation_Mutation() {}
 
 func (*Operation_Checkpoint) isOperation_Mutation() {}
+
+func (*Operation_AddUsage) isOperation_Mutation() {}
 
 // Condition is a predicate on one value. An absent key satisfies only IS_ABSENT.
 type Condition struct {
@@ -1894,7 +1910,7 @@ var File_internal_net_wire_transaction_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\n" +
-	"#internal/net/wire/transaction.proto\x12\vnereid.wire\x1a&internal/net/wire/named_snapshot.proto\x1a\x1dinternal/net/wire/range.proto\"\xdd\x01\n" +
+	"#internal/net/wire/transaction.proto\x12\vnereid.wire\x1a&internal/net/wire/named_snapshot.proto\x1a\x1dinternal/net/wire/range.proto\x1a\x1dinternal/net/wire/usage.proto\"\xdd\x01\n" +
 	"\x05Value\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
@@ -1914,7 +1930,7 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"operations\x18\x03 \x03(\v2\x16.nereid.wire.OperationR\n" +
 	"operations\x12*\n" +
 	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommand\x12%\n" +
-	"\x0ereservation_id\x18\x0e \x01(\x06R\rreservationIdJ\x04\b\x04\x10\x05\"\xc7\x06\n" +
+	"\x0ereservation_id\x18\x0e \x01(\x06R\rreservationIdJ\x04\b\x04\x10\x05\"\xfd\x06\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x126\n" +
@@ -1933,7 +1949,8 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\bdelegate\x18( \x01(\v2\x17.nereid.wire.DelegationH\x00R\bdelegate\x129\n" +
 	"\n" +
 	"checkpoint\x18) \x01(\v2\x17.nereid.wire.CheckpointH\x00R\n" +
-	"checkpoint\x12B\n" +
+	"checkpoint\x124\n" +
+	"\tadd_usage\x18Z \x01(\v2\x15.nereid.wire.AddUsageH\x00R\baddUsage\x12B\n" +
 	"\vmark_change\x18\v \x01(\x0e2!.nereid.wire.Operation.MarkChangeR\n" +
 	"markChange\x12#\n" +
 	"\rreturns_value\x18\f \x01(\bR\freturnsValue\x12\x1f\n" +
@@ -2105,6 +2122,7 @@ var file_internal_net_wire_transaction_proto_goTypes = []any{
 	(*LogRecord)(nil),         // 22: nereid.wire.LogRecord
 	(*PayloadReference)(nil),  // 23: nereid.wire.PayloadReference
 	(*Retention)(nil),         // 24: nereid.wire.Retention
+	(*AddUsage)(nil),          // 25: nereid.wire.AddUsage
 }
 var file_internal_net_wire_transaction_proto_depIdxs = []int32{
 	23, // 0: nereid.wire.Value.payload:type_name -> nereid.wire.PayloadReference
@@ -2121,24 +2139,25 @@ var file_internal_net_wire_transaction_proto_depIdxs = []int32{
 	17, // 11: nereid.wire.Operation.clear_marks:type_name -> nereid.wire.ClearMarks
 	18, // 12: nereid.wire.Operation.delegate:type_name -> nereid.wire.Delegation
 	19, // 13: nereid.wire.Operation.checkpoint:type_name -> nereid.wire.Checkpoint
-	1,  // 14: nereid.wire.Operation.mark_change:type_name -> nereid.wire.Operation.MarkChange
-	2,  // 15: nereid.wire.Condition.kind:type_name -> nereid.wire.Condition.Kind
-	13, // 16: nereid.wire.Update.changes:type_name -> nereid.wire.FieldChange
-	3,  // 17: nereid.wire.FieldChange.kind:type_name -> nereid.wire.FieldChange.Kind
-	4,  // 18: nereid.wire.WriteExtent.mode:type_name -> nereid.wire.WriteExtent.Mode
-	14, // 19: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
-	21, // 20: nereid.wire.Delegation.log:type_name -> nereid.wire.LogDescriptor
-	9,  // 21: nereid.wire.Delegation.requirements:type_name -> nereid.wire.Operation
-	7,  // 22: nereid.wire.Checkpoint.delegation_id:type_name -> nereid.wire.RequestID
-	5,  // 23: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
-	6,  // 24: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
-	0,  // 25: nereid.wire.Outcome.grant_refusal:type_name -> nereid.wire.GrantRefusal
-	7,  // 26: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	25, // 14: nereid.wire.Operation.add_usage:type_name -> nereid.wire.AddUsage
+	1,  // 15: nereid.wire.Operation.mark_change:type_name -> nereid.wire.Operation.MarkChange
+	2,  // 16: nereid.wire.Condition.kind:type_name -> nereid.wire.Condition.Kind
+	13, // 17: nereid.wire.Update.changes:type_name -> nereid.wire.FieldChange
+	3,  // 18: nereid.wire.FieldChange.kind:type_name -> nereid.wire.FieldChange.Kind
+	4,  // 19: nereid.wire.WriteExtent.mode:type_name -> nereid.wire.WriteExtent.Mode
+	14, // 20: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
+	21, // 21: nereid.wire.Delegation.log:type_name -> nereid.wire.LogDescriptor
+	9,  // 22: nereid.wire.Delegation.requirements:type_name -> nereid.wire.Operation
+	7,  // 23: nereid.wire.Checkpoint.delegation_id:type_name -> nereid.wire.RequestID
+	5,  // 24: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
+	6,  // 25: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
+	0,  // 26: nereid.wire.Outcome.grant_refusal:type_name -> nereid.wire.GrantRefusal
+	7,  // 27: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_transaction_proto_init() }
@@ -2148,6 +2167,7 @@ func file_internal_net_wire_transaction_proto_init() {
 	}
 	file_internal_net_wire_named_snapshot_proto_init()
 	file_internal_net_wire_range_proto_init()
+	file_internal_net_wire_usage_proto_init()
 	file_internal_net_wire_transaction_proto_msgTypes[3].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
@@ -2157,6 +2177,7 @@ func file_internal_net_wire_transaction_proto_init() {
 		(*Operation_ClearMarks)(nil),
 		(*Operation_Delegate)(nil),
 		(*Operation_Checkpoint)(nil),
+		(*Operation_AddUsage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

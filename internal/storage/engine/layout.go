@@ -44,6 +44,8 @@ const (
 	// TableReference holds a wire.PayloadReference for each row that has a
 	// payload. Its engine key is the holder of that payload in the payload store.
 	TableReference Table = 'p'
+	// TableUsage holds rows of wire.UsageCounter, in groups that are or were the first of a range.
+	TableUsage Table = 'u'
 )
 
 // firstReplicatedTable follows the tables of the node, which are upper-case letters. Every later table is in GroupTables.
@@ -54,7 +56,7 @@ func isReplicatedKey(key []byte) bool {
 }
 
 // GroupTables lists the tables that a Raft snapshot carries.
-var GroupTables = []Table{TableHistory, TableLock, TableMark, TableRetained, TableProposer, TableReference, TableRecord, TableLatest}
+var GroupTables = []Table{TableHistory, TableLock, TableMark, TableRetained, TableProposer, TableReference, TableRecord, TableUsage, TableLatest}
 
 // GroupPrefixLength is the length of the table byte and the group.
 const GroupPrefixLength = 9

@@ -70,6 +70,8 @@ func isPermanentRow(engineKey []byte) bool {
 	switch engine.Table(engineKey[0]) {
 	case engine.TableEngine, engine.TableNode, engine.TableReplica, engine.TableLog, engine.TableProposer:
 		return true
+	case engine.TableUsage:
+		return true // The counters of different ranges cancel each other. checkUsage verifies their sum.
 	case engine.TableDelegationLog:
 		return len(engineKey) == 1 // The state of the node, and not of a log.
 	case engine.TablePayload:
