@@ -84,20 +84,34 @@ func planEvacuation(inode uint64, extents []*wire.Extent, stripes stripeSet) (sp
 	return spans
 }
 
-// planEncoding returns the runs of uncoded bytes that each make one coded intent.
-// A run belongs to the leader of the stripe that holds its first replicated byte.
+// planEncoding returns the runs of uncoded bytes that each make one coded intent, and for which stripes is responsible.
 func planEncoding(inode uint64, extents []*wire.Extent, stripes stripeSet) (spans []content.Span) {
 	extents = splitAtChunkWindows(slices.DeleteFunc(slices.Clone(extents), (*wire.Extent).GetIsCoded))
 	for len(extents) > 0 {
 		run := getFirstRun(extents, schema.ChunkSize, 0)
 		extents = extents[len(run):]
 		span := content.Span{Offset: run[0].Offset, EndOffset: run[len(run)-1].GetEndOffset()}
-		index := slices.IndexFunc(run, func(extent *wire.Extent) bool { return !extent.IsInline() })
-		if index >= 0 && span.EndOffset-span.Offset >= content.MinCodedLength && stripes[schema.GetExtentGroup(inode, run[index])] != nil {
+		if span.EndOffset-span.Offset >= content.MinCodedLength && stripes.isResponsibleForRun(inode, run) {
 			spans = append(spans, span)
 		}
 	}
 	return spans
+}
+
+// isResponsibleForRun reports whether s has a stripe of run, other than one that follows a relocated stripe.
+// The first stripe alone is not enough, because findCandidates may omit it as too short. It omits no relocated stripe.
+func (s stripeSet) isResponsibleForRun(inode uint64, run []*wire.Extent) bool {
+	for _, extent := range run {
+		if extent.IsInline() {
+			continue
+		}
+		for part := range content.SplitSource(extent, schema.StripeSize) {
+			if isCandidate := s[schema.GetExtentGroup(inode, part)] != nil; isCandidate || part.SourceOffset >= schema.FirstRelocatedOffset {
+				return isCandidate
+			}
+		}
+	}
+	return false
 }
 
 // splitAtChunkWindows cuts extents at the file offsets that are multiples of schema.ChunkSize.
