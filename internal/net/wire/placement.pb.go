@@ -38,6 +38,8 @@ const (
 	PlacementAction_SPLIT PlacementAction_Kind = 5
 	// SET_CODE gives a range of the coded space code and is_sealed.
 	PlacementAction_SET_CODE PlacementAction_Kind = 6
+	// MERGE replaces the range and its left neighbor, which must have the same voters and leader, with one range.
+	PlacementAction_MERGE PlacementAction_Kind = 7
 )
 
 // Enum value maps for PlacementAction_Kind.
@@ -50,6 +52,7 @@ var (
 		4: "REMOVE_VOTER",
 		5: "SPLIT",
 		6: "SET_CODE",
+		7: "MERGE",
 	}
 	PlacementAction_Kind_value = map[string]int32{
 		"TRANSFER_LEADERSHIP": 0,
@@ -59,6 +62,7 @@ var (
 		"REMOVE_VOTER":        4,
 		"SPLIT":               5,
 		"SET_CODE":            6,
+		"MERGE":               7,
 	}
 )
 
@@ -269,7 +273,7 @@ var File_internal_net_wire_placement_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_placement_proto_rawDesc = "" +
 	"\n" +
-	"!internal/net/wire/placement.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xb8\x03\n" +
+	"!internal/net/wire/placement.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xc3\x03\n" +
 	"\x0fPlacementAction\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.nereid.wire.PlacementAction.KindR\x04kind\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12$\n" +
@@ -278,7 +282,7 @@ const file_internal_net_wire_placement_proto_rawDesc = "" +
 	"\vsplit_group\x18\x05 \x01(\x06R\n" +
 	"splitGroup\x12,\n" +
 	"\x04code\x18\x06 \x01(\v2\x18.nereid.wire.ErasureCodeR\x04code\x12\x1b\n" +
-	"\tis_sealed\x18\a \x01(\bR\bisSealed\"\x81\x01\n" +
+	"\tis_sealed\x18\a \x01(\bR\bisSealed\"\x8c\x01\n" +
 	"\x04Kind\x12\x17\n" +
 	"\x13TRANSFER_LEADERSHIP\x10\x00\x12\x10\n" +
 	"\fMOVE_REPLICA\x10\x01\x12\x0f\n" +
@@ -286,7 +290,8 @@ const file_internal_net_wire_placement_proto_rawDesc = "" +
 	"\x0eREMOVE_LEARNER\x10\x03\x12\x10\n" +
 	"\fREMOVE_VOTER\x10\x04\x12\t\n" +
 	"\x05SPLIT\x10\x05\x12\f\n" +
-	"\bSET_CODE\x10\x06\"\x13\n" +
+	"\bSET_CODE\x10\x06\x12\t\n" +
+	"\x05MERGE\x10\a\"\x13\n" +
 	"\x11RangeSizesRequest\"\xa1\x01\n" +
 	"\x12RangeSizesResponse\x12M\n" +
 	"\n" +

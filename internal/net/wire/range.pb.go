@@ -71,7 +71,7 @@ func (x ReplicaDescriptor_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaDescriptor_Role.Descriptor instead.
 func (ReplicaDescriptor_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // RangeDescriptor gives the bounds and members of one Raft group.
@@ -82,8 +82,8 @@ type RangeDescriptor struct {
 	FirstGroup uint64 `protobuf:"fixed64,2,opt,name=first_group,json=firstGroup,proto3" json:"first_group,omitempty"`
 	LastGroup  uint64 `protobuf:"fixed64,3,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
 	// Every split and membership change increments generation, and both halves
-	// of a split inherit it. Of two overlapping descriptors, the one with the
-	// higher generation is therefore newer.
+	// of a split inherit it. That of a merged range exceeds those of both parts.
+	// Of two overlapping descriptors, the one with the higher generation is therefore newer.
 	Generation    uint64               `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas      []*ReplicaDescriptor `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	NextReplicaId uint64               `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
@@ -95,8 +95,10 @@ type RangeDescriptor struct {
 	// former_replicas are the members that a recovery has dropped. They may still
 	// have bytes, until the range has all of its voters again.
 	FormerReplicas []*ReplicaDescriptor `protobuf:"bytes,9,rep,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// merge is set while the range is frozen for a merge.
+	Merge         *RangeMerge `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeDescriptor) Reset() {
@@ -192,6 +194,68 @@ func (x *RangeDescriptor) GetFormerReplicas() []*ReplicaDescriptor {
 	return nil
 }
 
+func (x *RangeDescriptor) GetMerge() *RangeMerge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+// RangeMerge is one attempt to replace two adjacent ranges with a new one.
+type RangeMerge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// left_generation identifies the attempt. The change that follows this generation of the left range decides it.
+	LeftGeneration uint64 `protobuf:"varint,1,opt,name=left_generation,json=leftGeneration,proto3" json:"left_generation,omitempty"`
+	// successor is the new range. Only the last descriptor of the left range has it, and commits the merge.
+	Successor     *RangeDescriptor `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeMerge) Reset() {
+	*x = RangeMerge{}
+	mi := &file_internal_net_wire_range_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeMerge) ProtoMessage() {}
+
+func (x *RangeMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_range_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeMerge.ProtoReflect.Descriptor instead.
+func (*RangeMerge) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RangeMerge) GetLeftGeneration() uint64 {
+	if x != nil {
+		return x.LeftGeneration
+	}
+	return 0
+}
+
+func (x *RangeMerge) GetSuccessor() *RangeDescriptor {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
 // ErasureCode is the shape of a Reed-Solomon code. Any data_fragment_count fragments restore a payload.
 type ErasureCode struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -203,7 +267,7 @@ type ErasureCode struct {
 
 func (x *ErasureCode) Reset() {
 	*x = ErasureCode{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[1]
+	mi := &file_internal_net_wire_range_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +279,7 @@ func (x *ErasureCode) String() string {
 func (*ErasureCode) ProtoMessage() {}
 
 func (x *ErasureCode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[1]
+	mi := &file_internal_net_wire_range_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +292,7 @@ func (x *ErasureCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureCode.ProtoReflect.Descriptor instead.
 func (*ErasureCode) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{1}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ErasureCode) GetDataFragmentCount() uint32 {
@@ -264,7 +328,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[2]
+	mi := &file_internal_net_wire_range_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +340,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[2]
+	mi := &file_internal_net_wire_range_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +353,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{2}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaDescriptor) GetReplicaId() uint64 {
@@ -348,7 +412,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[3]
+	mi := &file_internal_net_wire_range_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +424,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[3]
+	mi := &file_internal_net_wire_range_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +437,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Route) GetRange() *RangeDescriptor {
@@ -409,7 +473,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[4]
+	mi := &file_internal_net_wire_range_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +485,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[4]
+	mi := &file_internal_net_wire_range_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +498,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeAddress) GetNodeId() uint64 {
@@ -472,7 +536,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[5]
+	mi := &file_internal_net_wire_range_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +548,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[5]
+	mi := &file_internal_net_wire_range_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +561,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LocateRequest) GetFirstGroup() uint64 {
@@ -532,7 +596,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[6]
+	mi := &file_internal_net_wire_range_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +608,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[6]
+	mi := &file_internal_net_wire_range_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +621,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateResponse) GetRoutes() []*Route {
@@ -583,7 +647,7 @@ type SpaceRequest struct {
 
 func (x *SpaceRequest) Reset() {
 	*x = SpaceRequest{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[7]
+	mi := &file_internal_net_wire_range_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +659,7 @@ func (x *SpaceRequest) String() string {
 func (*SpaceRequest) ProtoMessage() {}
 
 func (x *SpaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[7]
+	mi := &file_internal_net_wire_range_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +672,7 @@ func (x *SpaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceRequest.ProtoReflect.Descriptor instead.
 func (*SpaceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{8}
 }
 
 // SpaceResponse counts raw disk bytes, so each stored byte counts once per replica.
@@ -629,7 +693,7 @@ type SpaceResponse struct {
 
 func (x *SpaceResponse) Reset() {
 	*x = SpaceResponse{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[8]
+	mi := &file_internal_net_wire_range_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +705,7 @@ func (x *SpaceResponse) String() string {
 func (*SpaceResponse) ProtoMessage() {}
 
 func (x *SpaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[8]
+	mi := &file_internal_net_wire_range_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +718,7 @@ func (x *SpaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceResponse.ProtoReflect.Descriptor instead.
 func (*SpaceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpaceResponse) GetCapacityBytes() uint64 {
@@ -714,7 +778,7 @@ type FileSpace struct {
 
 func (x *FileSpace) Reset() {
 	*x = FileSpace{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[9]
+	mi := &file_internal_net_wire_range_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +790,7 @@ func (x *FileSpace) String() string {
 func (*FileSpace) ProtoMessage() {}
 
 func (x *FileSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[9]
+	mi := &file_internal_net_wire_range_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +803,7 @@ func (x *FileSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSpace.ProtoReflect.Descriptor instead.
 func (*FileSpace) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileSpace) GetCapacityBytes() uint64 {
@@ -789,7 +853,7 @@ type PayloadReference struct {
 
 func (x *PayloadReference) Reset() {
 	*x = PayloadReference{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[10]
+	mi := &file_internal_net_wire_range_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +865,7 @@ func (x *PayloadReference) String() string {
 func (*PayloadReference) ProtoMessage() {}
 
 func (x *PayloadReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[10]
+	mi := &file_internal_net_wire_range_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +878,7 @@ func (x *PayloadReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadReference.ProtoReflect.Descriptor instead.
 func (*PayloadReference) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{10}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PayloadReference) GetIdHigh() uint64 {
@@ -863,7 +927,7 @@ var File_internal_net_wire_range_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/net/wire/range.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\"\x8a\x03\n" +
+	"\x1dinternal/net/wire/range.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\"\xb9\x03\n" +
 	"\x0fRangeDescriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -877,8 +941,13 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12,\n" +
 	"\x04code\x18\a \x01(\v2\x18.nereid.wire.ErasureCodeR\x04code\x12\x1b\n" +
 	"\tis_sealed\x18\b \x01(\bR\bisSealed\x12G\n" +
-	"\x0fformer_replicas\x18\t \x03(\v2\x1e.nereid.wire.ReplicaDescriptorR\x0eformerReplicasJ\x04\b\n" +
+	"\x0fformer_replicas\x18\t \x03(\v2\x1e.nereid.wire.ReplicaDescriptorR\x0eformerReplicas\x12-\n" +
+	"\x05merge\x18\v \x01(\v2\x17.nereid.wire.RangeMergeR\x05mergeJ\x04\b\n" +
 	"\x10\v\"q\n" +
+	"\n" +
+	"RangeMerge\x12'\n" +
+	"\x0fleft_generation\x18\x01 \x01(\x04R\x0eleftGeneration\x12:\n" +
+	"\tsuccessor\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\tsuccessor\"q\n" +
 	"\vErasureCode\x12.\n" +
 	"\x13data_fragment_count\x18\x01 \x01(\rR\x11dataFragmentCount\x122\n" +
 	"\x15parity_fragment_count\x18\x02 \x01(\rR\x13parityFragmentCount\"\xaf\x02\n" +
@@ -954,41 +1023,44 @@ func file_internal_net_wire_range_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_range_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_range_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_net_wire_range_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_net_wire_range_proto_goTypes = []any{
 	(ReplicaDescriptor_Role)(0), // 0: nereid.wire.ReplicaDescriptor.Role
 	(*RangeDescriptor)(nil),     // 1: nereid.wire.RangeDescriptor
-	(*ErasureCode)(nil),         // 2: nereid.wire.ErasureCode
-	(*ReplicaDescriptor)(nil),   // 3: nereid.wire.ReplicaDescriptor
-	(*Route)(nil),               // 4: nereid.wire.Route
-	(*NodeAddress)(nil),         // 5: nereid.wire.NodeAddress
-	(*LocateRequest)(nil),       // 6: nereid.wire.LocateRequest
-	(*LocateResponse)(nil),      // 7: nereid.wire.LocateResponse
-	(*SpaceRequest)(nil),        // 8: nereid.wire.SpaceRequest
-	(*SpaceResponse)(nil),       // 9: nereid.wire.SpaceResponse
-	(*FileSpace)(nil),           // 10: nereid.wire.FileSpace
-	(*PayloadReference)(nil),    // 11: nereid.wire.PayloadReference
-	nil,                         // 12: nereid.wire.SpaceResponse.AvailableSharesEntry
-	(*Pressure)(nil),            // 13: nereid.wire.Pressure
+	(*RangeMerge)(nil),          // 2: nereid.wire.RangeMerge
+	(*ErasureCode)(nil),         // 3: nereid.wire.ErasureCode
+	(*ReplicaDescriptor)(nil),   // 4: nereid.wire.ReplicaDescriptor
+	(*Route)(nil),               // 5: nereid.wire.Route
+	(*NodeAddress)(nil),         // 6: nereid.wire.NodeAddress
+	(*LocateRequest)(nil),       // 7: nereid.wire.LocateRequest
+	(*LocateResponse)(nil),      // 8: nereid.wire.LocateResponse
+	(*SpaceRequest)(nil),        // 9: nereid.wire.SpaceRequest
+	(*SpaceResponse)(nil),       // 10: nereid.wire.SpaceResponse
+	(*FileSpace)(nil),           // 11: nereid.wire.FileSpace
+	(*PayloadReference)(nil),    // 12: nereid.wire.PayloadReference
+	nil,                         // 13: nereid.wire.SpaceResponse.AvailableSharesEntry
+	(*Pressure)(nil),            // 14: nereid.wire.Pressure
 }
 var file_internal_net_wire_range_proto_depIdxs = []int32{
-	3,  // 0: nereid.wire.RangeDescriptor.replicas:type_name -> nereid.wire.ReplicaDescriptor
-	2,  // 1: nereid.wire.RangeDescriptor.code:type_name -> nereid.wire.ErasureCode
-	3,  // 2: nereid.wire.RangeDescriptor.former_replicas:type_name -> nereid.wire.ReplicaDescriptor
-	0,  // 3: nereid.wire.ReplicaDescriptor.role:type_name -> nereid.wire.ReplicaDescriptor.Role
-	1,  // 4: nereid.wire.Route.range:type_name -> nereid.wire.RangeDescriptor
-	13, // 5: nereid.wire.NodeAddress.pressure:type_name -> nereid.wire.Pressure
-	1,  // 6: nereid.wire.LocateRequest.recovered_range:type_name -> nereid.wire.RangeDescriptor
-	4,  // 7: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
-	5,  // 8: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
-	10, // 9: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
-	12, // 10: nereid.wire.SpaceResponse.available_shares:type_name -> nereid.wire.SpaceResponse.AvailableSharesEntry
-	2,  // 11: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 0: nereid.wire.RangeDescriptor.replicas:type_name -> nereid.wire.ReplicaDescriptor
+	3,  // 1: nereid.wire.RangeDescriptor.code:type_name -> nereid.wire.ErasureCode
+	4,  // 2: nereid.wire.RangeDescriptor.former_replicas:type_name -> nereid.wire.ReplicaDescriptor
+	2,  // 3: nereid.wire.RangeDescriptor.merge:type_name -> nereid.wire.RangeMerge
+	1,  // 4: nereid.wire.RangeMerge.successor:type_name -> nereid.wire.RangeDescriptor
+	0,  // 5: nereid.wire.ReplicaDescriptor.role:type_name -> nereid.wire.ReplicaDescriptor.Role
+	1,  // 6: nereid.wire.Route.range:type_name -> nereid.wire.RangeDescriptor
+	14, // 7: nereid.wire.NodeAddress.pressure:type_name -> nereid.wire.Pressure
+	1,  // 8: nereid.wire.LocateRequest.recovered_range:type_name -> nereid.wire.RangeDescriptor
+	5,  // 9: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
+	6,  // 10: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
+	11, // 11: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
+	13, // 12: nereid.wire.SpaceResponse.available_shares:type_name -> nereid.wire.SpaceResponse.AvailableSharesEntry
+	3,  // 13: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_range_proto_init() }
@@ -1003,7 +1075,7 @@ func file_internal_net_wire_range_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_range_proto_rawDesc), len(file_internal_net_wire_range_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

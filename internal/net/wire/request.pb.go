@@ -2479,10 +2479,11 @@ func (x *ResolveRequest) GetCommitTimestamp() int64 {
 }
 
 // ChecksumRequest asks one replica for a checksum of its rows from
-// RangeRequest.group to the end of the range, as of a timestamp that a hold covers.
+// RangeRequest.group to last_group or the end of the range, as of a timestamp that a hold covers.
 type ChecksumRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	LastGroup     uint64                 `protobuf:"fixed64,2,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2520,6 +2521,13 @@ func (*ChecksumRequest) Descriptor() ([]byte, []int) {
 func (x *ChecksumRequest) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ChecksumRequest) GetLastGroup() uint64 {
+	if x != nil {
+		return x.LastGroup
 	}
 	return 0
 }
@@ -2734,9 +2742,11 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x0eResolveRequest\x125\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\tattemptId\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x03R\x0fcommitTimestamp\"/\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x03R\x0fcommitTimestamp\"N\n" +
 	"\x0fChecksumRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestampB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1d\n" +
+	"\n" +
+	"last_group\x18\x02 \x01(\x06R\tlastGroupB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_request_proto_rawDescOnce sync.Once

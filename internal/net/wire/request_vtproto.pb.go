@@ -867,6 +867,7 @@ func (m *ChecksumRequest) CloneVT() *ChecksumRequest {
 	}
 	r := new(ChecksumRequest)
 	r.Timestamp = m.Timestamp
+	r.LastGroup = m.LastGroup
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3121,6 +3122,12 @@ func (m *ChecksumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastGroup != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastGroup))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.Timestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
 		i--
@@ -4058,6 +4065,9 @@ func (m *ChecksumRequest) SizeVT() (n int) {
 	_ = l
 	if m.Timestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	}
+	if m.LastGroup != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9068,6 +9078,16 @@ func (m *ChecksumRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastGroup", wireType)
+			}
+			m.LastGroup = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
