@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,7 +37,7 @@ func bindListener(previousAddress string, isReserved func(address string) bool) 
 	err := errors.New("every port is reserved")
 	address := previousAddress
 	for range portCount {
-		if address != "" && (address == previousAddress || !isReserved(address)) {
+		if address != "" && (address == previousAddress || (!isReserved(address) && !hasSockets(address))) {
 			var listener net.Listener
 			if listener, err = net.Listen("tcp", address); err == nil {
 				return listener.(*net.TCPListener), nil
@@ -47,6 +48,21 @@ func bindListener(previousAddress string, isReserved func(address string) bool) 
 		address = "127.0.0.1:" + strconv.Itoa(firstPort+rand.IntN(portCount))
 	}
 	return nil, fmt.Errorf("find a free port from %d to %d: %w", firstPort, firstPort+portCount-1, err)
+}
+
+// hasSockets reports whether any socket has address, which a bind without SO_REUSEADDR reveals. The connections of a
+// stopped node stay in TIME_WAIT for a minute, so another cluster on this machine does not take its port meanwhile.
+func hasSockets(address string) bool {
+	// The probe does not listen, and permits reuse once it is bound, because a concurrent fork can keep it open.
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(socket)
+	parsed := netip.MustParseAddrPort(address)
+	err = unix.Bind(socket, &unix.SockaddrInet4{Addr: parsed.Addr().As4(), Port: int(parsed.Port())})
+	_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	return errors.Is(err, unix.EADDRINUSE)
 }
 
 func (m Member) getArguments() []string {
