@@ -22,26 +22,41 @@ func (i *instance) joinCluster(retired *wire.ClusterMembership) {
 		if i.access != nil {
 			addresses = slices.Concat(addresses, i.access.SamplePeers(1))
 		}
-		for _, address := range addresses {
-			if i.member.Load() != nil {
-				return
-			}
-			description, err := describeNode(i.lifetime, i.client, address)
-			if err == nil && description.Membership != nil && !description.DefersJoins {
-				err = i.installMembership(description.Membership)
-			}
-			if errors.Is(err, rpc.ErrHandshake) && slices.Contains(i.config.JoinAddresses, address) && !errors.Is(err, access.ErrServerRevoked) {
-				i.fail(fmt.Errorf("join the cluster: %w", err))
-				return
-			}
-			if err != nil && isFirstRound {
-				i.config.Logger.Info("join address is not usable yet", "error", err)
-			}
+		if err := i.requestMembership(addresses, isFirstRound); err != nil {
+			i.fail(fmt.Errorf("join the cluster: %w", err))
+			return
 		}
 		if !clock.Sleep(i.lifetime, joinInterval) {
 			return
 		}
 	}
+}
+
+// requestMembership asks each of addresses once. It returns the rejected handshake of a join address only if no
+// other node answers, because an outdated address can belong to another cluster by now.
+func (i *instance) requestMembership(addresses []string, logsErrors bool) error {
+	var rejection error
+	hasPeer := false
+	for _, address := range addresses {
+		description, err := describeNode(i.lifetime, i.client, address)
+		hasPeer = hasPeer || (err == nil && description.Node.GetNodeId() != i.self.NodeId)
+		if err == nil && description.Membership != nil && !description.DefersJoins {
+			err = i.installMembership(description.Membership)
+		}
+		if i.member.Load() != nil {
+			return nil
+		}
+		if errors.Is(err, rpc.ErrHandshake) && slices.Contains(i.config.JoinAddresses, address) && !errors.Is(err, access.ErrServerRevoked) {
+			rejection = err
+		}
+		if err != nil && logsErrors {
+			i.config.Logger.Info("join address is not usable yet", "error", err)
+		}
+	}
+	if hasPeer {
+		return nil
+	}
+	return rejection
 }
 
 // checkJoinAddresses stops a member whose join addresses lead only to another

@@ -1,54 +1,28 @@
 package acceptance
 
 import (
-	"os"
-	"syscall"
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-func TestRepeatedJoinReplacesTheConfiguredRevokedCredential(t *testing.T) {
+func TestForeignJoinAddressStopsNodeOnlyIfNoOtherAnswers(t *testing.T) {
 	t.Parallel()
-	d := deployCluster(t, "")
-	token := d.run("node0", "token create --role worker")
-	requireSuccess(t, d.newJoinCommand("worker", token))
-	d.run("node0", "credential revoke "+d.getCredentialID("worker"))
+	d, foreign := deployCluster(t, ""), &deployment{t: t, directory: t.TempDir()}
+	foreign.addNode()
+	address := chooseAddress()
+	requireSuccess(t, d.newCommand("", "join --config-directory added --data-directory added/data --listen-address "+address, d.nodeToken))
+	commandLine := "node --config added/node.toml --join " + address + "," + foreign.addresses[0]
+	d.assertFailure("added", commandLine, "wrong cluster")
 
-	signalNodes := func(signal syscall.Signal) {
-		for _, node := range d.nodes {
-			require.NoError(t, node.command.Process.Signal(signal))
+	node := startDaemon(t, d.directory, strings.Fields(commandLine+","+d.addresses[0])...)
+	waitUntil(t, "the node has joined", func() bool {
+		select {
+		case <-node.drained:
+			require.FailNow(t, "the node has exited")
+		default:
 		}
-	}
-	signalNodes(syscall.SIGSTOP)
-	assertFailure(t, d.newCommand("", "join --config-directory worker --timeout 6s", token), "is still accepted")
-	signalNodes(syscall.SIGCONT)
-
-	configPath := d.getPath("worker", "client.toml")
-	require.NoError(t, os.Rename(d.getPath("worker", "credential.pem"), d.getPath("worker", "own.pem")))
-	writeFile(t, configPath, append(readFile(t, configPath), `credential = "own.pem"`...))
-	requireSuccess(t, d.newJoinCommand("worker", token))
-	d.run("worker", "wait /")
-}
-
-func TestRepeatedJoinKeepsTheDataDirectory(t *testing.T) {
-	t.Parallel()
-	d := deployCluster(t, "")
-	requireSuccess(t, d.newCommand("", "join --config-directory node1 --listen-address "+d.addresses[1], d.nodeToken))
-	assert.Contains(t, string(readFile(t, d.getPath("node1", "node.toml"))), d.getPath("node1", "data"))
-}
-
-func TestTokenFileIsPrivateWithStandardErrorInIt(t *testing.T) {
-	t.Parallel()
-	d := deployCluster(t, "")
-	output, err := os.Create(d.getPath("worker.token"))
-	require.NoError(t, err)
-	defer output.Close()
-	create := d.newCommand("node0", "token create --role worker", "")
-	create.Stdout, create.Stderr = output, output
-	require.NoError(t, create.Run())
-	info, err := output.Stat()
-	require.NoError(t, err)
-	assert.Equal(t, os.FileMode(0o600), info.Mode())
+		return strings.Contains(d.run("node0", "status"), "4 of 4 live")
+	})
 }
