@@ -64,3 +64,16 @@ Each figure is one fault period of about 50 s on a shared machine. A row include
 **Rejected.** Suspending the timeout of every request at a reachable node: a request that waits for a lock of an unavailable range would never fail.
 
 **What remains.** With 3 nodes, the longest calls last the whole period, because TCP shares the link among some 20 connections and most carry bulk bytes. A stuck request in a range with slow commits fails only after those end. An append of 1 MiB must arrive within the timeout, which needs 42 kB/s on its connection. The delay of 0.2 s was tested only in virtual time.
+
+## A busy link is not a slow one
+
+Two defects followed from those changes. `TestRequestsQueuedOnASlowLinkFollowTheLeadership` exceeded its 7 s in 8 of 640 runs, because four probe timeouts of 1 s left no margin. And a healthy node that alone filled its link lost its leadership.
+
+| Change | Effect by itself, in virtual time |
+|---|---|
+| A probe times out after 0.5 s while the peers are fast. A longer wait cannot change the comparison. | Detection takes 3.0 s instead of 4.7 s. The test's writes take 4.0 s, and 4.9 s in the worst of 2,000 runs. But a general overload moved leadership in 38 of 300 runs. |
+| A peer counts as fast only if it sent its report 1 s after the start of the series, as its echo shows, and its last probe had a result. | A general overload moved none in 600 runs. The long timeout had hidden that the reports were outdated. |
+| A probe is excused if the node's sockets transferred 4 MiB/s during that probe. | `TestQueueingDoesNotMakeALinkSlow` passes again. Neither earlier load nor queued responses count, which were the defects of the first exemption. But a latency of 0.2 s went undetected in 298 of 300 runs: 32 writers of 16 KiB reach that throughput. |
+| On a busy link, the round trip of the heartbeats replaces that of the probe. | That latency is detected again. Heartbeats bypass the queue, but not the latency. |
+
+**What remains.** By reasoning, a link that is slow in one direction only is not detected while the other direction carries 4 MiB/s and heartbeats pass. A healthy link behind a shared FIFO queue of over 0.3 s delays heartbeats too, and counts as slow.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -18,8 +19,6 @@ const (
 	// A probe takes the median of its peers, so that one slow peer does not count. It cannot tell that with a single one.
 	minProbedPeerCount = 2
 	maxProbedPeerCount = 3
-	// linkProbeTimeout is also the round trip of a probe that exceeds it.
-	linkProbeTimeout = time.Second
 )
 
 // methodProbeLink shares the connection of the log messages, whose queue the heartbeats bypass.
@@ -43,16 +42,20 @@ func (h *Host) runLinkProbes() {
 	for delay, isPadded := h.linkMonitor.PlanProbe(); clock.Sleep(h.ctx, delay); delay, isPadded = h.linkMonitor.PlanProbe() {
 		h.linkMonitor.BeginProbe(h.readClock())
 		roundTrip := h.measureRoundTrip(isPadded)
-		var peerRoundTrips []time.Duration
-		for _, p := range h.listLivePeers() {
-			peerRoundTrip := time.Duration(p.roundTrip.Load())
-			if p.avoidsLeadership.Load() {
-				peerRoundTrip = 0
-			}
-			peerRoundTrips = append(peerRoundTrips, peerRoundTrip)
-		}
-		h.linkMonitor.RecordProbe(roundTrip, peerRoundTrips, h.readClock())
+		h.linkMonitor.RecordProbe(roundTrip, h.listPeerRoundTrips(), h.readClock())
 	}
+}
+
+// listPeerRoundTrips returns the round trip that each live peer reports, or 0 for one that avoids leadership.
+func (h *Host) listPeerRoundTrips() (roundTrips []time.Duration) {
+	for _, p := range h.listLivePeers() {
+		roundTrip := h.linkMonitor.InterpretReport(time.Duration(p.roundTrip.Load()), getMinSendTime(*p.state.Load()))
+		if p.avoidsLeadership.Load() {
+			roundTrip = 0
+		}
+		roundTrips = append(roundTrips, roundTrip)
+	}
+	return roundTrips
 }
 
 func (h *Host) listLivePeers() []*peer {
@@ -65,12 +68,17 @@ func (h *Host) measureRoundTrip(isPadded bool) time.Duration {
 	if len(peers) < minProbedPeerCount {
 		return 0
 	}
+	var maxPeerRoundTrip time.Duration
+	for _, p := range peers {
+		maxPeerRoundTrip = max(maxPeerRoundTrip, time.Duration(p.roundTrip.Load()))
+	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), maxProbedPeerCount)]
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	startTime, isSlowOrAnswered := time.Now(), make(chan bool, len(peers))
-	ctx, cancel := context.WithTimeout(h.ctx, linkProbeTimeout)
+	timeout := liveness.ChooseProbeTimeout(maxPeerRoundTrip)
+	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	for _, p := range peers {
 		calls.Go(func() {
@@ -83,7 +91,7 @@ func (h *Host) measureRoundTrip(isPadded bool) time.Duration {
 			resultCount++
 		}
 		if 2*resultCount >= len(peers) {
-			return min(max(time.Since(startTime), time.Nanosecond), linkProbeTimeout)
+			return min(max(time.Since(startTime), time.Nanosecond), timeout)
 		}
 	}
 	return 0

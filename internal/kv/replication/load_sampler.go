@@ -16,6 +16,17 @@ func (h *Host) runLoadSampler() {
 			Time: h.readClock(), SchedulerDelay: time.Since(startTime) - liveness.TickInterval, ByteCount: h.config.Server.CountServedBytes(),
 		}
 		h.syncMonitor.RecordLoad(sample)
+		sample.ByteCount = h.config.Server.CountTransferredBytes() + h.config.Client.CountTransferredBytes()
+		sample.HeartbeatRoundTrip = h.getMinHeartbeatRoundTrip()
 		h.linkMonitor.RecordLoad(sample)
 	}
+}
+
+func (h *Host) getMinHeartbeatRoundTrip() (minRoundTrip time.Duration) {
+	for index, p := range h.listLivePeers() {
+		if roundTrip := time.Duration(p.heartbeatRoundTrip.Load()); index == 0 || roundTrip < minRoundTrip {
+			minRoundTrip = roundTrip
+		}
+	}
+	return minRoundTrip
 }

@@ -29,6 +29,8 @@ type peer struct {
 	delay atomic.Int64
 	// roundTrip is the field of that name in the last heartbeat.
 	roundTrip atomic.Int64
+	// heartbeatRoundTrip is the age of the last heartbeat's echo at its arrival, less the time for which the peer may have held it.
+	heartbeatRoundTrip atomic.Int64
 	// backlogEndTime is in the future while appends to the peer are overdue.
 	backlogEndTime atomic.Int64
 	// recoveryEndTime is recoveryDuration after the peer's last outage, and 0 before the first.
@@ -249,6 +251,11 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 	}
 }
 
+// getMinSendTime returns a time of this node's clock after which the peer sent its last heartbeat: that of the one which it echoes.
+func getMinSendTime(state liveness.State) time.Duration {
+	return state.Grant.Expiry - liveness.GrantDuration
+}
+
 func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	if heartbeat.ToNodeId != h.config.NodeID || h.ctx.Err() != nil {
 		return
@@ -274,10 +281,10 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	if isRecent {
 		p.clockOffset = time.Duration(heartbeat.WallTime - h.config.Clock.ReadWall())
 	}
+	minSendTime := getMinSendTime(p.link.GetState())
+	p.heartbeatRoundTrip.Store(int64(now - minSendTime - liveness.HeartbeatInterval))
 	if isRecent || !p.wallClock.IsKnown {
-		// The peer has read its clock after it received the heartbeat that it echoes.
-		minReadTime := p.link.GetState().Grant.Expiry - liveness.GrantDuration
-		p.wallClock.RecordOrigin(h.config.WallClock.GetOrigin(heartbeat.WallTime), minReadTime, now)
+		p.wallClock.RecordOrigin(h.config.WallClock.GetOrigin(heartbeat.WallTime), minSendTime, now)
 	}
 	p.syncLatency = time.Duration(heartbeat.SyncLatency)
 	p.roundTrip.Store(heartbeat.RoundTrip)

@@ -26,6 +26,23 @@ func TestLeaderWithABacklogOnASlowLinkIsReplaced(t *testing.T) {
 	})
 }
 
+func TestLeaderThatAloneFillsAHealthyLinkKeepsItsLeadership(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.writeValue(1, "first")
+		c.network.LimitBandwidth("node0", 4_000_000) // For each of its two followers.
+		leader := c.findReplica(0, 1)
+		term := leader.GetLeaderTerm()
+		c.queueLargeEntry(leader, 1)
+		for range 5 {
+			c.queueLargeEntry(leader, 1)
+			time.Sleep(900 * time.Millisecond)
+		}
+		require.GreaterOrEqual(t, leader.host.linkMonitor.GetRoundTrip(), 200*time.Millisecond)
+		assert.False(t, leader.host.AvoidsLeadership())
+		assert.Equal(t, term, leader.GetLeaderTerm())
+	})
+}
+
 func TestAcknowledgementsBypassTheAppendsOfOtherRanges(t *testing.T) {
 	runCluster(t, clusterOptions{rangeCount: 2}, func(t *testing.T, c *testCluster) {
 		c.crashNode(2)

@@ -80,7 +80,7 @@ func (c *clientConnection) run() {
 	}
 	defer connection.Close()
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
-	c.socket.Conn = connection
+	c.socket.Conn, c.socket.transferredBytes = connection, &client.counters.transferredBytes
 	// A slow dial must not use up the timeout of the handshake. A fast one proves nothing, because the kernel answers for a stopped process.
 	if now := time.Now(); now.Sub(dialTime) >= detector.MinSlowRoundTrip {
 		c.peer.mutex.Lock()

@@ -35,6 +35,9 @@ func (s *Server) CountServedBytes() (byteCount uint64) {
 	return byteCount
 }
 
+// CountTransferredBytes returns the bytes that the server's sockets have sent and received. It excludes queued frames.
+func (s *Server) CountTransferredBytes() uint64 { return s.transferredBytes.Load() }
+
 // WriteMetrics writes the metrics of the calls that the server has answered.
 func (s *Server) WriteMetrics(w metrics.Writer) {
 	for index := range s.handlers {
@@ -51,10 +54,13 @@ func (s *Server) WriteMetrics(w metrics.Writer) {
 	w.WriteGauge("rpc_connections", "Open connections from clients and nodes.", float64(len(s.listConnections())))
 }
 
-// clientCounters counts the conclusions of a Client's failure detectors.
+// clientCounters counts the conclusions of a Client's failure detectors, and its bytes.
 type clientCounters struct {
-	suspicionCount, failureCount atomic.Uint64
+	suspicionCount, failureCount, transferredBytes atomic.Uint64
 }
+
+// CountTransferredBytes returns the bytes that the client's sockets have sent and received. It excludes queued frames.
+func (c *Client) CountTransferredBytes() uint64 { return c.counters.transferredBytes.Load() }
 
 // WriteMetrics writes the metrics of the Client's failure detectors.
 func (c *Client) WriteMetrics(w metrics.Writer) {

@@ -65,7 +65,7 @@ type Server struct {
 	budgets, readerBudgets, enrollmentBudgets [classCount]*classBudget
 	readerQuotas                              quotaTable
 	anonymous                                 anonymousSet
-	handshakeCount                            atomic.Uint64
+	handshakeCount, transferredBytes          atomic.Uint64
 
 	ctx        context.Context // ends in Close
 	cancel     context.CancelFunc

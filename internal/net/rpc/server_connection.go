@@ -57,7 +57,7 @@ type runningCall struct {
 func newServerConnection(server *Server, networkConnection net.Conn) *serverConnection {
 	connection := &serverConnection{
 		server:        server,
-		socket:        socket{Conn: networkConnection},
+		socket:        socket{Conn: networkConnection, transferredBytes: &server.transferredBytes},
 		writer:        newFrameWriter(),
 		responseBytes: semaphore.NewWeighted(connectionResponseBytes),
 		budgets:       &server.budgets,

@@ -32,6 +32,8 @@ type socket struct {
 
 	// receiveCount and sendCount count the system calls that transferred bytes.
 	receiveCount, sendCount atomic.Uint64
+	// transferredBytes is optional. All connections of a Client or a Server share one.
+	transferredBytes *atomic.Uint64
 	// peerGreeting is the first greeting of the other side, or nil before it arrives.
 	peerGreeting atomic.Pointer[wire.Greeting]
 
@@ -77,7 +79,7 @@ func (s *socket) receive(destination []byte) (int, error) {
 	if receivedBytes == 0 {
 		return 0, wrapTransportError(err)
 	}
-	s.receiveCount.Add(1)
+	s.recordTransfer(&s.receiveCount, receivedBytes)
 	if s.onReceive != nil {
 		s.onReceive()
 	}
@@ -123,16 +125,23 @@ func (s *socket) send(data []byte) error {
 	if _, err := s.Conn.Write(data); err != nil {
 		return wrapTransportError(err)
 	}
-	s.sendCount.Add(1)
+	s.recordTransfer(&s.sendCount, len(data))
 	return nil
 }
 
 func (s *socket) trySend(data []byte) int {
 	sentBytes := tryWrite(s.Conn, data)
 	if sentBytes > 0 {
-		s.sendCount.Add(1)
+		s.recordTransfer(&s.sendCount, sentBytes)
 	}
 	return sentBytes
+}
+
+func (s *socket) recordTransfer(callCount *atomic.Uint64, byteCount int) {
+	callCount.Add(1)
+	if s.transferredBytes != nil {
+		s.transferredBytes.Add(uint64(byteCount))
+	}
 }
 
 // wrapTransportError keeps only the text of err. The filesystem would otherwise

@@ -30,8 +30,10 @@ type LoadSample struct {
 	Time time.Duration
 	// SchedulerDelay is the time for which the sampling goroutine has waited for a processor.
 	SchedulerDelay time.Duration
-	// ByteCount is the total of the bytes that the node has served.
+	// ByteCount is the total of the bytes that the monitored disk or link has transferred.
 	ByteCount uint64
+	// HeartbeatRoundTrip is a lower bound of the round trip to the nearest peer, on a connection without a queue.
+	HeartbeatRoundTrip time.Duration
 }
 
 // recordSample takes the least throughput of a healthy device.

@@ -19,6 +19,10 @@ const (
 	minSuspectRoundTrip = 50 * time.Millisecond
 	// slowLinkHoldDuration is the time for which a link stays slow after the last evidence.
 	slowLinkHoldDuration = 30 * time.Second
+	// minLinkBytesPerSecond is a throughput, of both directions together, at which a link is busy and not faulty.
+	minLinkBytesPerSecond = 4 << 20
+	// maxProbeTimeout is the upper bound of ChooseProbeTimeout.
+	maxProbeTimeout = time.Second
 	// probeInterval is the period of the probes, and paddedProbeInterval that after a series of padded ones.
 	probeInterval       = 500 * time.Millisecond
 	paddedProbeInterval = 5 * time.Second
@@ -34,27 +38,62 @@ type LinkMonitor struct {
 	mutex sync.Mutex
 	// startQueueTime is the reading of queue at the start of the probe in progress.
 	startQueueTime time.Duration
+	lastSample     LoadSample
+	// startByteCount is lastSample.ByteCount at the start of the probe in progress.
+	startByteCount uint64
+	// startTimes holds the starts of the last probes, newest first.
+	startTimes [probeSeriesLength]time.Duration
 	// roundTrips and serviceTimes hold the last probes, newest first. 0 stands for one without a result.
 	roundTrips, serviceTimes [probeSeriesLength]time.Duration
-	// suspectCount is the length of the current series of probes that have taken minSuspectRoundTrip.
-	suspectCount int
-	isSlow       bool
-	holdEndTime  time.Duration
+	// suspectCount and slowCount are the numbers of consecutive probes that have taken minSuspectRoundTrip and minSlowRoundTrip.
+	suspectCount, slowCount int
+	isSlow                  bool
+	holdEndTime             time.Duration
 	// recurrenceCount is the number of consecutive holds that began within slowLinkHold.Max of the previous one's end.
 	recurrenceCount int
 }
 
-// RecordLoad records the scheduler delay that a probe may have included. Throughput excuses no probe: a
-// link that delays every round trip makes a bad leader, whether its own queue or its latency is the cause.
+// ChooseProbeTimeout returns the timeout of a probe, which is also the round trip of one that exceeds it.
+// It is as short as the comparison with the peers allows, because a series of timeouts delays the detection.
+func ChooseProbeTimeout(maxPeerRoundTrip time.Duration) time.Duration {
+	return min(max(probeInterval, 2*slowFactor*maxPeerRoundTrip), maxProbeTimeout)
+}
+
+// RecordLoad records the work behind which a probe may have waited.
 func (m *LinkMonitor) RecordLoad(sample LoadSample) {
-	m.queue.recordSample(sample, math.Inf(1))
+	m.queue.recordSample(sample, math.Inf(1)) // computeServiceTime accounts for the throughput.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lastSample = sample
 }
 
 // BeginProbe precedes the probe that RecordProbe ends.
 func (m *LinkMonitor) BeginProbe(now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.startQueueTime = m.queue.getQueueTime(now)
+	m.startQueueTime, m.startByteCount = m.queue.getQueueTime(now), m.lastSample.ByteCount
+	copy(m.startTimes[1:], m.startTimes[:])
+	m.startTimes[0] = now
+}
+
+// InterpretReport returns the round trip to assume for a peer that has reported roundTrip at minSendTime or later.
+// A report shows nothing unless the peer has had the time for a probe since the start of this node's series.
+func (m *LinkMonitor) InterpretReport(roundTrip, minSendTime time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isOutdated := minSendTime < m.startTimes[probeSeriesLength-1]+2*probeInterval; isOutdated && roundTrip != 0 {
+		return maxProbeTimeout
+	}
+	return roundTrip
+}
+
+// computeServiceTime requires m.mutex. Only the bytes transferred during a probe can have
+// delayed it. An average over a longer time would hide a fault for seconds after a high load.
+func (m *LinkMonitor) computeServiceTime(roundTrip, now time.Duration) time.Duration {
+	if isLinkBusy := float64(m.lastSample.ByteCount-m.startByteCount) >= minLinkBytesPerSecond*max(roundTrip, minSlowRoundTrip).Seconds(); isLinkBusy {
+		roundTrip = min(roundTrip, m.lastSample.HeartbeatRoundTrip) // A high latency permits a high throughput.
+	}
+	return roundTrip - max(m.queue.getQueueTime(now)-m.startQueueTime, 0)
 }
 
 // RecordProbe takes the round trip of a probe, or 0. peerRoundTrips holds the result
@@ -67,9 +106,12 @@ func (m *LinkMonitor) RecordProbe(roundTrip time.Duration, peerRoundTrips []time
 	defer m.mutex.Unlock()
 	copy(m.roundTrips[1:], m.roundTrips[:])
 	copy(m.serviceTimes[1:], m.serviceTimes[:])
-	m.roundTrips[0], m.serviceTimes[0] = roundTrip, roundTrip-max(m.queue.getQueueTime(now)-m.startQueueTime, 0)
+	m.roundTrips[0], m.serviceTimes[0] = roundTrip, m.computeServiceTime(roundTrip, now)
 	if m.suspectCount++; m.serviceTimes[0] < minSuspectRoundTrip {
 		m.suspectCount = 0
+	}
+	if m.slowCount++; m.serviceTimes[0] < minSlowRoundTrip {
+		m.slowCount = 0
 	}
 	minServiceTime, candidateCount, fastCount := slices.Min(m.serviceTimes[:]), 0, 0
 	for _, peerRoundTrip := range peerRoundTrips {
@@ -110,14 +152,20 @@ func (m *LinkMonitor) IsSlow() bool {
 func (m *LinkMonitor) GetRoundTrip() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.Max(m.roundTrips[:])
+	maxRoundTrip := slices.Max(m.roundTrips[:])
+	if m.roundTrips[0] == 0 && maxRoundTrip != 0 {
+		return maxProbeTimeout // An overload may have just made the peers look failed.
+	}
+	return maxRoundTrip
 }
 
 // PlanProbe returns the pause before the next probe, and whether that is padded.
 func (m *LinkMonitor) PlanProbe() (delay time.Duration, isPadded bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.suspectCount > probeSeriesLength {
+	// A second series leaves time for the reports of the peers to arrive.
+	isUndecided := !m.isSlow && m.slowCount > 0 && m.slowCount < 2*probeSeriesLength
+	if m.suspectCount > probeSeriesLength && !isUndecided {
 		return paddedProbeInterval, true
 	}
 	return max(probeInterval-max(m.serviceTimes[0], 0), 0), m.suspectCount > 0

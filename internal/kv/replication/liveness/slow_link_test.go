@@ -45,7 +45,7 @@ func TestSlowLinkIsHeldUnlessAPeerNeedsASuccessor(t *testing.T) {
 	assert.False(t, monitor.IsSlow())
 }
 
-func TestOnlySchedulerDelayExcusesASlowLink(t *testing.T) {
+func TestQueueingDoesNotMakeALinkSlow(t *testing.T) {
 	for _, tickLoad := range append(listLoads(8<<20), LoadSample{}) {
 		var monitor LinkMonitor
 		for now := time.Duration(0); now <= 5*time.Second; now += TickInterval {
@@ -55,8 +55,57 @@ func TestOnlySchedulerDelayExcusesASlowLink(t *testing.T) {
 			}
 		}
 		_, isPadded := monitor.PlanProbe()
-		isSlow := tickLoad.SchedulerDelay == 0
-		assert.Equal(t, []bool{isSlow, isSlow}, []bool{monitor.IsSlow(), isPadded}, "load %+v", tickLoad)
+		isIdle := tickLoad == LoadSample{}
+		assert.Equal(t, []bool{isIdle, isIdle}, []bool{monitor.IsSlow(), isPadded}, "load %+v", tickLoad)
+	}
+}
+
+func TestEarlierThroughputDoesNotDelayTheDetection(t *testing.T) {
+	var monitor LinkMonitor
+	sample := LoadSample{}
+	monitor.RecordLoad(sample)
+	sample.ByteCount = 10 << 30
+	monitor.RecordLoad(sample)
+	for range probeSeriesLength {
+		monitor.BeginProbe(sample.Time)
+		sample.Time, sample.ByteCount = sample.Time+time.Second, sample.ByteCount+2_000_000 // 8 Mbit/s in each direction.
+		monitor.RecordLoad(sample)
+		monitor.RecordProbe(time.Second, fastRoundTrips, sample.Time)
+	}
+	assert.True(t, monitor.IsSlow())
+}
+
+func TestThroughputDoesNotHideAHighLatency(t *testing.T) {
+	var monitor LinkMonitor
+	for index := range uint64(probeSeriesLength) {
+		monitor.BeginProbe(0)
+		monitor.RecordLoad(LoadSample{ByteCount: (index + 1) << 30, HeartbeatRoundTrip: 300 * time.Millisecond})
+		monitor.RecordProbe(400*time.Millisecond, fastRoundTrips, 0)
+	}
+	assert.True(t, monitor.IsSlow())
+}
+
+func TestSuspectLinkThatBecomesSlowIsProbedWithoutPauses(t *testing.T) {
+	var monitor LinkMonitor
+	for range 2 * probeSeriesLength {
+		monitor.RecordProbe(minSuspectRoundTrip, fastRoundTrips, 0)
+	}
+	for _, expectedDelay := range []time.Duration{0, 0, 0, paddedProbeInterval} {
+		monitor.RecordProbe(probeInterval, fastRoundTrips, 0)
+		delay, _ := monitor.PlanProbe()
+		assert.Equal(t, expectedDelay, delay)
+	}
+	assert.True(t, monitor.IsSlow())
+}
+
+func TestProbeTimeoutSufficesForTheComparisonWithThePeers(t *testing.T) {
+	for peerRoundTrip := time.Millisecond; peerRoundTrip < maxProbeTimeout/slowFactor; peerRoundTrip += time.Millisecond {
+		var monitor LinkMonitor
+		peerRoundTrips := []time.Duration{time.Millisecond, peerRoundTrip}
+		for range probeSeriesLength {
+			monitor.RecordProbe(ChooseProbeTimeout(peerRoundTrip), peerRoundTrips, 0)
+		}
+		require.True(t, monitor.IsSlow(), "peerRoundTrip %v", peerRoundTrip)
 	}
 }
 
