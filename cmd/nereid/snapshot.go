@@ -8,44 +8,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/cluster/connection"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-type snapshotOptions struct {
-	connection connectionOptions
-	printsJSON bool
-}
+type snapshotOptions struct{ reportOptions }
 
-func (o *snapshotOptions) addFlags(command *cobra.Command) {
-	command.Flags().BoolVar(&o.printsJSON, "json", false, "print one JSON object")
-	o.connection.addFlags(command.Flags())
-}
-
-// bindCatalog is bindRun for a run function that uses the catalog. It starts no session, which full disks could refuse.
+// bindCatalog is bindStore for a run function that uses the catalog.
 func (o *snapshotOptions) bindCatalog(run func(context.Context, *namedsnapshot.Catalog, []string) error) func(*cobra.Command, []string) error {
-	return bindRun(func(ctx context.Context, arguments []string) error {
-		clientConfig, err := o.connection.loadConfig()
-		if err != nil {
-			return err
-		}
-		opened, err := connection.Open(ctx, clientConfig, connection.Options{OmitsSession: true})
-		if err != nil {
-			return err
-		}
-		defer opened.Close()
-		return run(ctx, namedsnapshot.NewCatalog(opened.KV), arguments)
+	return o.connection.bindStore(func(ctx context.Context, store *kvclient.Client, arguments []string) error {
+		return run(ctx, namedsnapshot.NewCatalog(store), arguments)
 	})
-}
-
-// printResult prints result with --json, and otherwise text.
-func (o *snapshotOptions) printResult(result any, text string) error {
-	if o.printsJSON {
-		return printJSON(result)
-	}
-	_, err := fmt.Println(text)
-	return err
 }
 
 func newSnapshotCommand() *cobra.Command {
