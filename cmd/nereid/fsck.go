@@ -28,11 +28,13 @@ func newFsckCommand() *cobra.Command {
 		Use:   "fsck",
 		Short: "Check a live filesystem for damage",
 		Long: `Check a live filesystem at one instant, and each snapshot: reachability, link
-counts, cycles, sizes against extents, every byte, and agreement between
-replicas. The exit status is 1 if there is damage or the check cannot finish.
+counts, cycles, sizes against extents, every byte, the usage counters, and
+agreement between replicas. The exit status is 1 if there is damage or the check
+cannot finish.
 
 Nothing is changed without --repair, which first removes the entries of missing
-inodes, links nameless inodes into /lost+found, and corrects link counts.`,
+inodes, links nameless inodes into /lost+found, corrects link counts, and
+recounts the usage.`,
 		Args: cobra.NoArgs,
 		RunE: bindRun(func(ctx context.Context, _ []string) error { return runFsck(ctx, options) }),
 	}

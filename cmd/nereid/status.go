@@ -107,6 +107,12 @@ func printSummary(table io.Writer, status *monitor.Status) {
 	fmt.Fprintf(table, "Space:\t%s used, %s available for files\n", formatBytes(status.FileSpace.UsedBytes), formatBytes(status.FileSpace.AvailableBytes))
 	fmt.Fprintf(table, "Disks:\t%s used, %s available, %s capacity (all replicas)\n",
 		formatBytes(status.UsedBytes), formatBytes(status.AvailableBytes), formatBytes(status.CapacityBytes))
+	if usage := status.Usage; usage != nil {
+		fmt.Fprintf(table, "Files:\t%s in %s\n", formatBytes(max(usage.ByteCount, 0)), monitor.FormatCount(int(usage.InodeCount), "inode"))
+		if len(usage.Projects) > 0 {
+			fmt.Fprintf(table, "Projects:\t%d (%d at a limit)\n", len(usage.Projects), usage.CountProjectsAtLimit())
+		}
+	}
 	if snapshots := status.Snapshots; snapshots != nil {
 		fmt.Fprintf(table, "Snapshots:\t%d, retaining %s\n", snapshots.Count, formatBytes(uint64(snapshots.RetainedBytes)))
 	}

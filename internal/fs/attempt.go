@@ -35,10 +35,12 @@ func (f *FileSystem) GetCallTimeout() time.Duration { return getCallTimeout(f.kv
 type transactor struct {
 	kv    *kvclient.Client
 	cache *metadataCache
+	// limits is empty without a session.
+	limits *quotaLimits
 }
 
 func newTransactor(client *kvclient.Client) *transactor {
-	return &transactor{kv: client, cache: newMetadataCache(client)}
+	return &transactor{kv: client, cache: newMetadataCache(client), limits: &quotaLimits{}}
 }
 
 // attempt is one try of an optimistic transaction. Every value that its plan

@@ -14,6 +14,9 @@ import (
 
 // WriteIfSize is Write on condition that the file has expectedSize. Otherwise it fails with ESTALE.
 func (file *File) WriteIfSize(ctx context.Context, credentials Credentials, data []byte, offset, expectedSize int64) error {
+	if err := file.checkQuota(ctx, offset, int64(len(data))); err != nil {
+		return err
+	}
 	hasExpectedSize := kvclient.Check(file.GetInode(), schema.StatKey(),
 		kvclient.FieldAtLeast(wire.ExtentFieldLength, expectedSize), kvclient.FieldAtMost(wire.ExtentFieldLength, expectedSize))
 	_, err := file.write(ctx, credentials, content.WriteRequest{

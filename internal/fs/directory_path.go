@@ -11,16 +11,17 @@ import (
 )
 
 // FindDirectoryPath returns the path of a directory from the root. It lists each ancestor, and a concurrent rename can fail it with EAGAIN or outdate the result.
-func (f *FileSystem) FindDirectoryPath(ctx context.Context, inode uint64) (directoryPath string, _ error) {
+func (t *transactor) FindDirectoryPath(ctx context.Context, inode uint64) (directoryPath string, _ error) {
 	for inode != RootInode {
-		access, _, err := f.readWithAccess(ctx, inode)
+		value, err := t.kv.Get(ctx, inode, schema.AccessKey())
+		access := decodeAccess(inode, value)
 		if err != nil {
 			return "", err
 		} else if access.parent == 0 {
 			return "", newRemovedError(inode)
 		}
 		var name string
-		if err := f.kv.VisitPrefix(ctx, access.parent, schema.EntryPrefix(), func(rows []*wire.Row) error {
+		if err := t.kv.VisitPrefix(ctx, access.parent, schema.EntryPrefix(), func(rows []*wire.Row) error {
 			for _, row := range rows {
 				if entry := decodeEntry(schema.ParseName(row.Key), row.Value); entry.Inode == inode {
 					name = entry.Name

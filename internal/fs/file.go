@@ -142,6 +142,9 @@ func (file *File) ReadAt(ctx context.Context, destination []byte, offset int64) 
 // Write atomically and durably stores bytes [0, length) of source at offset. If
 // source fails, nothing changes. It ignores O_APPEND.
 func (file *File) Write(ctx context.Context, credentials Credentials, source io.ReaderAt, offset, length int64) error {
+	if err := file.checkQuota(ctx, offset, length); err != nil {
+		return err
+	}
 	_, err := file.write(ctx, credentials, content.WriteRequest{Offset: offset, Data: source, Length: length})
 	return err
 }
@@ -149,6 +152,9 @@ func (file *File) Write(ctx context.Context, credentials Credentials, source io.
 // Append is Write at the end of the file, and returns the offset of the first
 // byte. Concurrent appends never conflict.
 func (file *File) Append(ctx context.Context, credentials Credentials, source io.ReaderAt, length int64) (int64, error) {
+	if err := file.checkQuota(ctx, MaxFileSize, length); err != nil {
+		return 0, err
+	}
 	size, err := file.write(ctx, credentials, content.WriteRequest{IsAppend: true, MayShareCommit: true, Data: source, Length: length})
 	if err != nil {
 		return 0, err
@@ -234,6 +240,9 @@ func (file *File) Allocate(ctx context.Context, credentials Credentials, mode ui
 	inode := file.GetInode()
 	changes := []*wire.FieldChange{kvclient.SetFieldToTimestamp(schema.StatFieldModifyTime)}
 	if !keepsSize {
+		if err := file.checkQuota(ctx, offset, length); err != nil {
+			return err
+		}
 		changes = append(changes, kvclient.RaiseField(wire.ExtentFieldLength, offset+length))
 	}
 	return file.changeBytes(ctx, credentials, 1, func(writeOperations []*wire.Operation) error {

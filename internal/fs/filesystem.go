@@ -66,6 +66,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 		prefetcher:     newPrefetcher(config.KV),
 		stopBackground: stop,
 	}
+	fileSystem.limits = &clientSession.limits
 	fileSystem.allocator = newInodeAllocator(config.KV, fileSystem.openTable)
 	fileSystem.delegations = delegation.NewManager(delegation.Config{KV: config.KV, Store: fileSystem.content, Logger: logger})
 	fileSystem.openTable.newStream = fileSystem.delegations.NewStream

@@ -45,6 +45,9 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		if a.addMutations(addLink); mayBeUnnamed {
 			a.addMutations(buildRetentionEnd(inode))
 		}
+		if err := a.linkToProject(access, entry.directory); err != nil {
+			return err
+		}
 		a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
 		return a.dropLink(entry)
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -37,6 +38,8 @@ type openInode struct {
 	cacheSet   *CacheSet
 	merges     mergeQueue
 	batches    batchQueue
+	// project is nil until a write has needed it.
+	project atomic.Pointer[knownProject]
 
 	// The other fields are guarded by openTable.mutex.
 	handleCount int

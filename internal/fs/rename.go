@@ -185,5 +185,5 @@ func (a *attempt) moveEntry(credentials Credentials, source, destination located
 	}
 	a.setEntry(destination, source.Entry)
 	a.addMutations(buildStatUpdate(source.Inode))
-	return nil
+	return a.moveToProject(source, destination.directory)
 }

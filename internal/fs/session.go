@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,15 +41,15 @@ type session struct {
 	heartbeatTime atomic.Pointer[clock.Instant]
 	// isPinRoundRunning keeps the rounds from overlapping.
 	isPinRoundRunning atomic.Bool
+	limits            quotaLimits
 }
 
 func startSession(ctx context.Context, client *kvclient.Client) (*session, error) {
-	startTime := clock.Now()
-	sessionID, err := registerSession(ctx, client)
+	startTime, started := clock.Now(), &session{semaphore: semaphore.NewWeighted(1)}
+	sessionID, err := started.registerID(ctx, client)
 	if err != nil {
 		return nil, err
 	}
-	started := &session{semaphore: semaphore.NewWeighted(1)}
 	started.id.Store(sessionID)
 	started.heartbeatTime.Store(&startTime)
 	return started, nil
@@ -62,8 +63,9 @@ func (s *session) raiseHeartbeatTime(startTime clock.Instant) {
 	}
 }
 
-func registerSession(ctx context.Context, client *kvclient.Client) (uint64, error) {
-	epoch, err := readEpoch(ctx, client)
+// registerID stores the heartbeat key of a new session ID, and returns that ID.
+func (s *session) registerID(ctx context.Context, client *kvclient.Client) (uint64, error) {
+	epoch, err := s.readEpochAndLimits(ctx, client)
 	if err != nil {
 		return 0, fmt.Errorf("start a session: %w", err)
 	}
@@ -82,6 +84,15 @@ func readEpoch(ctx context.Context, client *kvclient.Client) (*wire.Value, error
 		err = ErrNotFormatted
 	}
 	return epoch, err
+}
+
+// readEpochAndLimits is readEpoch that also refreshes s.limits, in the same request.
+func (s *session) readEpochAndLimits(ctx context.Context, client *kvclient.Client) (*wire.Value, error) {
+	results, err := client.Read(ctx, kvclient.ReadKey(schema.EpochGroup, schema.EpochKey()), kvclient.ReadKey(schema.EpochGroup, schema.QuotaStateKey()))
+	if err != nil || results[0].Value == nil {
+		return nil, cmp.Or(err, ErrNotFormatted)
+	}
+	return results[0].Value, s.limits.storeState(results[1].Value)
 }
 
 func buildHeartbeat(sessionID uint64, observedEpoch, passedEpoch int64) *wire.Operation {
@@ -130,7 +141,7 @@ func (f *FileSystem) renewSession(ctx context.Context, expiredID uint64) error {
 	if isLive, err := isSessionLive(ctx, f.kv, expiredID); err != nil || isLive {
 		return err
 	}
-	sessionID, err := registerSession(ctx, f.kv)
+	sessionID, err := f.session.registerID(ctx, f.kv)
 	if err != nil {
 		return err
 	}
@@ -155,7 +166,7 @@ func (f *FileSystem) runHeartbeats(ctx context.Context) {
 
 func (f *FileSystem) sendHeartbeat(ctx context.Context) error {
 	startTime := clock.Now()
-	epoch, err := readEpoch(ctx, f.kv)
+	epoch, err := f.session.readEpochAndLimits(ctx, f.kv)
 	if err != nil {
 		return err
 	}

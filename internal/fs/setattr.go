@@ -53,6 +53,9 @@ func (f *FileSystem) SetAttributes(ctx context.Context, credentials Credentials,
 			if err := a.truncateFile(credentials, access, *changes.Size, changes.File); err != nil {
 				return err
 			}
+			if err := a.checkGrowth(access, *changes.Size); err != nil {
+				return err
+			}
 			if access.mode&(syscall.S_ISUID|syscall.S_ISGID) != 0 && credentials.clearsPrivilegeBits() {
 				access = access.clearPrivilegeBits(credentials)
 			}

@@ -36,6 +36,7 @@ type Transaction struct {
 	destination *destination
 	// isRetained reports that the orphan record of file has a retention.
 	isRetained atomic.Bool
+	usage      stagedUsage
 }
 
 type destination struct {
@@ -92,12 +93,21 @@ func (f *FileSystem) BeginWrite(ctx context.Context, credentials Credentials, pa
 
 // WriteAt adds a write, which may overlap earlier ones. It does not retain data.
 func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	t.checkQuota(ctx, offset, int64(len(data)))
 	return t.content.WriteAt(ctx, data, offset)
 }
 
 // WriteFrom is WriteAt of the first length bytes of source. A concurrent Commit includes all of them or none.
 func (t *Transaction) WriteFrom(ctx context.Context, source io.ReaderAt, offset, length int64) error {
+	t.checkQuota(ctx, offset, length)
 	return t.content.WriteFrom(ctx, source, offset, length)
+}
+
+// checkQuota fails the transaction if a write of [offset, offset+length) would exceed a quota.
+func (t *Transaction) checkQuota(ctx context.Context, offset, length int64) {
+	if err := t.usage.admitWrite(ctx, t.file, offset, length); err != nil {
+		t.Fail(err)
+	}
 }
 
 // Extend adds a raise of the size to at least size, as fallocate(2) with mode 0.

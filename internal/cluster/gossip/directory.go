@@ -58,6 +58,8 @@ type Directory struct {
 	// saveMutex orders the calls of SavePeers.
 	saveMutex sync.Mutex
 	lastSpace atomic.Pointer[cachedSpace]
+	// inodeCount is the last argument of SetInodeCount.
+	inodeCount atomic.Uint64
 	// soleHolderIDs is the last result of findSoleHolders.
 	soleHolderIDs atomic.Pointer[map[uint64]bool]
 	// missedRecovery is the range that made HasMissedRecovery true, or nil.
@@ -184,3 +186,6 @@ func signal(channel chan<- struct{}) {
 	default:
 	}
 }
+
+// SetInodeCount sets the wire.FileSpace.InodeCount that this node reports to clients.
+func (d *Directory) SetInodeCount(inodeCount uint64) { d.inodeCount.Store(inodeCount) }

@@ -20,7 +20,9 @@ func (d *Directory) registerHandlers() {
 		return d.locateRoutes(request), nil, nil
 	})
 	rpc.Handle(d.config.Server, kvclient.MethodGetSpace, func(context.Context, *wire.SpaceRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-		return d.GetSpace(), nil, nil
+		space := d.GetSpace().CloneVT()
+		space.Files.InodeCount = d.inodeCount.Load()
+		return space, nil, nil
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/fsck"
+	"github.com/nereidfs/nereid/internal/fs/quota"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
@@ -162,6 +163,8 @@ func TestBytesOfALostExtentAreUnreadable(t *testing.T) {
 		f.requireBytes("overwritten", 4, "new")
 		f.requireLostByte("appended", 3)
 		f.requireBytes("appended", 7, "new")
+		// The lost rows have also falsified the usage counters. This is the only part of a repair that the test runs.
+		require.NoError(t, quota.CorrectUsage(t.Context(), f.NewClient(), 1))
 		require.ElementsMatch(t, []string{"/large", "/sparse", "/overwritten", "/appended"}, f.listDamagedPaths())
 
 		f.writeBytes("appended", 3, "same")

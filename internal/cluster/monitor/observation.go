@@ -51,6 +51,8 @@ type Observation struct {
 	SessionCount *int64 `json:"session_count"`
 	// Snapshots is nil before the first snapshot, and while the leader of their catalog does not answer.
 	Snapshots *SnapshotStatus `json:"snapshots,omitempty"`
+	// Usage is nil until the coordinator of the quotas has heard from every metadata range, and while it does not answer.
+	Usage *UsageStatus `json:"usage,omitempty"`
 	// RepairDelaySeconds is the setting of the node that plans the repairs.
 	RepairDelaySeconds float64 `json:"repair_delay_seconds"`
 }
@@ -191,6 +193,9 @@ func (r *observer) buildObservation(response *wire.ClusterStatusResponse, condit
 		status.SessionCount = cmp.Or(status.SessionCount, condition.SessionCount)
 		if catalog := condition.GetSnapshotCatalog(); catalog != nil {
 			status.Snapshots = new(BuildSnapshotStatus(catalog))
+		}
+		if summary := condition.GetUsage(); summary != nil {
+			status.Usage = new(BuildUsageStatus(summary))
 		}
 	}
 	members := map[ID]*MemberStatus{}

@@ -36,6 +36,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		Version:                i.config.Version,
 		RepairDelayNanoseconds: int64(i.config.RepairDelay),
 		HasDivergedStore:       m.hasDivergedStore.Load(),
+		Usage:                  m.quotas.GetSummary(),
 	}
 	for _, replica := range m.store.GetHost().ListReplicas() {
 		if replica.LacksRows() {

@@ -15,6 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/fs/maintenance"
+	"github.com/nereidfs/nereid/internal/fs/quota"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
@@ -42,6 +43,7 @@ type member struct {
 	chunkCounts        chunkCounts
 	placementMetrics   *placement.Metrics
 	maintenanceMetrics maintenance.Metrics
+	quotas             quota.Coordinator
 }
 
 func (m *member) buildMembership(peers []*wire.NodeRecord) *wire.ClusterMembership {
@@ -235,6 +237,7 @@ func (i *instance) startBackgroundTasks(m *member) {
 		}
 		i.tasks.Go(func() { maintenance.Run(i.lifetime, config) })
 		i.tasks.Go(func() { i.runSnapshotCoordinator(m) })
+		i.tasks.Go(func() { i.runQuotaCoordinator(m) })
 		i.tasks.Go(func() { i.payloads.RunScrub(i.lifetime, i.config.ScrubInterval) })
 	}
 }

@@ -37,6 +37,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	m.writeReplicaMetrics(w)
 	m.writeChunkMetrics(w)
 	m.writeSnapshotMetrics(w)
+	m.writeUsageMetrics(w)
 }
 
 func (m *member) writeChunkMetrics(w metrics.Writer) {

@@ -45,6 +45,7 @@ func (i *instance) registerHandlers() {
 	rpc.Handle(i.server, monitor.MethodGetCondition, i.handleGetCondition)
 	rpc.Handle(i.server, monitor.MethodMeasureActivity, i.handleMeasureActivity)
 	rpc.Handle(i.server, kvclient.MethodReportRefusal, i.handleReportRefusal)
+	rpc.Handle(i.server, methodCollectUsage, i.handleCollectUsage)
 }
 
 func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {

@@ -40,6 +40,8 @@ type checker struct {
 	// verifiedSources is set in the check of a named snapshot. It has the sources of the next newer state.
 	verifiedSources map[uint64]*sourceSet
 	content         *content.Store
+	// accounting is nil in the check of a named snapshot.
+	accounting *accounting
 	// rangeConcurrency is the number of ranges that are read at once.
 	rangeConcurrency int
 
@@ -111,7 +113,13 @@ func checkSnapshot(ctx context.Context, config Config, finish func(context.Conte
 	if err := c.compareReplicas(ctx); err != nil {
 		return nil, fmt.Errorf("compare replicas: %w", err)
 	}
+	if c.accounting, err = readAccounting(ctx, c.read); err != nil {
+		return nil, fmt.Errorf("list projects: %w", err)
+	}
 	if err := c.checkTree(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.checkCounters(ctx); err != nil {
 		return nil, err
 	}
 	if c.report.Chunks, err = c.content.GetChunkClient().SurveyPayloads(ctx, c.rangeConcurrency); err != nil {

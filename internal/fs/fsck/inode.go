@@ -33,6 +33,9 @@ type inodeRecord struct {
 	fileType                     uint16
 	hasOrphanRecord              bool
 	reachability                 reachability
+	// project is 0 in a named snapshot.
+	project                       uint64
+	isConverting, maySpanProjects bool
 }
 
 func (r *inodeRecord) isDirectory() bool { return r.fileType == syscall.S_IFDIR }
@@ -75,6 +78,7 @@ func (c *checker) checkInodes(ctx context.Context) error {
 		var records []inodeRecord
 		scanErr := c.scanGroups(scanContext, firstGroup, lastGroup, func(group groupSummary) {
 			if record, isComplete := c.checkGroup(group); isComplete {
+				c.checkAccount(group, &record)
 				records = append(records, record)
 			}
 			if group.stat != nil {

@@ -32,7 +32,7 @@ type repairer struct {
 
 // Repair makes the tree consistent after ranges have lost entries. It removes the
 // entries of missing inodes, completes inodes that lack a key, breaks cycles, links nameless inodes
-// into /lost+found, and corrects counts and parents. It deletes only unlinked inodes that no session has open. Each repair is
+// into /lost+found, and corrects counts, parents, projects and the usage. It deletes only unlinked inodes that no session has open. Each repair is
 // conditional on the values of the snapshot, so concurrent calls can only delay it.
 func Repair(ctx context.Context, client *kvclient.Client, onRepair func(description string)) error {
 	for range maxRepairPassCount {
@@ -40,6 +40,9 @@ func Repair(ctx context.Context, client *kvclient.Client, onRepair func(descript
 		_, err := runCheck(ctx, Config{KV: client, SkipsData: true, recordsSources: true}, func(ctx context.Context, c *checker) error {
 			r.checker = c
 			if err := r.repairTree(ctx); err != nil || r.repairCount > 0 {
+				return err
+			}
+			if err := r.repairAccounting(ctx); err != nil || r.repairCount > 0 {
 				return err
 			}
 			return r.freeUnreferencedChunks(ctx)
@@ -177,10 +180,14 @@ func (r *repairer) buildSnapshotCheck(ctx context.Context, group uint64, key []b
 	return kvclient.Check(group, key, kvclient.IsUnchanged(results[0].Value)), nil
 }
 
-// commitRepair counts a repair whose condition is false too, so that another pass follows.
 func (r *repairer) commitRepair(ctx context.Context, description string, operations ...*wire.Operation) error {
-	r.repairCount++
 	_, err := r.config.KV.Commit(ctx, &wire.Transaction{AnchorGroup: operations[0].Group, Operations: operations})
+	return r.recordRepair(description, err)
+}
+
+// recordRepair takes the result of a repair. It counts one whose condition is false too, so that another pass follows.
+func (r *repairer) recordRepair(description string, err error) error {
+	r.repairCount++
 	if _, hasChanged := errors.AsType[*kvclient.ConditionError](err); hasChanged {
 		return nil
 	} else if err == nil {

@@ -26,6 +26,8 @@ const (
 	KindUnreachableInode Kind = "unreachable inode"
 	KindDamagedSnapshot  Kind = "damaged snapshot"
 	KindDirectoryCycle   Kind = "directory cycle"
+	KindWrongUsage       Kind = "wrong usage"
+	KindWrongProject     Kind = "wrong project"
 )
 
 // Problem is one piece of damage.

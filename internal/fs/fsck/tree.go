@@ -98,6 +98,7 @@ func (c *checker) checkEntry(directory *inodeRecord, row *wire.Row) {
 		return
 	}
 	target.nameCount++
+	c.checkEntryProject(directory, target)
 	if entryType := row.Value.GetField(schema.EntryFieldType); entryType != int64(target.fileType) {
 		c.reportProblem(KindWrongType, row.Group, "entry %q has type %#o, but inode %#x has type %#o", name, entryType, number, target.fileType)
 	}

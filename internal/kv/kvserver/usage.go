@@ -1,6 +1,7 @@
 package kvserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -70,11 +71,21 @@ func listUncountedGroups(reader *mvcc.Reader, firstGroup, lastGroup uint64) (gro
 	return groups
 }
 
-// reportUsage answers a wire.UsageRequest. It waits for no lock, and revokes no delegation.
+// reportUsage answers a wire.UsageRequest. It revokes no delegation. A READ waits
+// for the locks that exist at its start, because their transactions may have been acknowledged.
 func (r *rangeServer) reportUsage(ctx context.Context, group uint64, request *wire.UsageRequest) (*wire.UsageReport, error) {
 	view := &usageView{server: r}
 	defer view.close()
-	if err := r.replica.Read(ctx, view.captureState); err != nil {
+	var startTimestamp int64
+	if _, err := r.retryReadUntilUnlocked(ctx, func() (_ int64, conflict *machine.Lock, err error) {
+		err = r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
+			if startTimestamp = cmp.Or(startTimestamp, r.GetState().Timestamp+1); request.Action == wire.UsageRequest_READ {
+				conflict = r.FindReadConflict(mvcc.Span{FirstGroup: descriptor.FirstGroup, LastGroup: descriptor.LastGroup}, startTimestamp)
+			}
+			return view.captureState(descriptor)
+		})
+		return 0, conflict, err
+	}); err != nil {
 		return nil, err
 	}
 	if group < view.report.FirstGroup || group > view.report.LastGroup {

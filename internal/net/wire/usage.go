@@ -102,3 +102,9 @@ func (t UsageTable) SumProjects() (projects map[uint64]Usage, total Usage) {
 	}
 	return projects, total
 }
+
+// IsAtByteLimit reports whether the project may get no more bytes.
+func (q *Quota) IsAtByteLimit() bool { return q.MaxByteCount > 0 && q.ByteCount >= q.MaxByteCount }
+
+// IsAtInodeLimit reports whether the project may get no more inodes.
+func (q *Quota) IsAtInodeLimit() bool { return q.MaxInodeCount > 0 && q.InodeCount >= q.MaxInodeCount }

@@ -172,6 +172,18 @@ function renderNodes(status, activity) {
   ], rows.sort((a, b) => b.rank - a.rank), "The cluster has no node."));
 }
 
+function renderUsage({ usage }) {
+  const createUsageCell = (count, limit, formatValue) =>
+    (limit > 0 ? [`${formatValue(count)} of ${formatValue(limit)}`, createSpaceMeter({ used_bytes: count, available_bytes: Math.max(0, limit - count) })] : formatValue(count));
+  setContent("usage-summary", usage ? `${formatBytes(usage.byte_count)} in ${formatQuantity(usage.inode_count, "inode")}` : "");
+  setContent("projects", createTable([
+    ["Project", "name", (project) => project.path],
+    ["State", "", (project) => (project.is_at_limit ? createBadge("red", "at limit") : createBadge("green", "within limits"))],
+    ["Bytes", "number", (project) => createUsageCell(project.byte_count, project.max_byte_count, formatBytes)],
+    ["Inodes", "number", (project) => createUsageCell(project.inode_count, project.max_inode_count, formatCount)],
+  ], usage?.projects ?? [], usage ? "No directory has a quota." : "Unknown at present."));
+}
+
 function renderBusiest(activity) {
   const emptyText = activity ? "No requests." : "No measurement.";
   setRanking("clients", createTable([
@@ -207,6 +219,7 @@ function renderState(state) {
   renderBalance(status.nodes);
   renderRepairs(status);
   renderNodes(status, activity);
+  renderUsage(status);
   renderBusiest(activity);
 }
 

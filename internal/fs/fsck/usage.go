@@ -1,0 +1,124 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/quota"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// accounting is the state of the checks of usage and projects, which only the live filesystem gets.
+type accounting struct {
+	// isComplete is false while the inodes from before an upgrade are being counted.
+	isComplete bool
+	// hasQuota and awaitsConversion hold the directories with a schema.QuotaKey and a schema.ConversionKey.
+	hasQuota, awaitsConversion map[uint64]bool
+
+	// checker.inodeMutex guards the next three fields, which hold the damage.
+	miscountedInodes       []uint64
+	projectsWithoutQuota   []uint64
+	unconvertedDirectories map[uint64]bool
+	hasWrongCounters       bool
+}
+
+func readAccounting(ctx context.Context, read kvclient.ReadFunc) (_ *accounting, err error) {
+	a := &accounting{unconvertedDirectories: map[uint64]bool{}}
+	if a.isComplete, err = quota.IsUsageComplete(ctx, read); err != nil {
+		return nil, err
+	}
+	if a.hasQuota, err = readTrailingIDs(ctx, read, wire.QuotaGroup); err != nil {
+		return nil, err
+	}
+	a.awaitsConversion, err = readTrailingIDs(ctx, read, schema.ConversionGroup)
+	return a, err
+}
+
+func readTrailingIDs(ctx context.Context, read kvclient.ReadFunc, group uint64) (map[uint64]bool, error) {
+	ids := map[uint64]bool{}
+	return ids, kvclient.VisitGroups(ctx, read, group, group, scanPageSize, func(row *wire.Row) error {
+		ids[schema.ParseTrailingID(row.Key)] = true
+		return nil
+	})
+}
+
+// checkAccount takes a complete inode, and sets the fields of record that describe its project.
+func (c *checker) checkAccount(group groupSummary, record *inodeRecord) {
+	a := c.accounting
+	if a == nil {
+		return
+	}
+	record.project = uint64(group.access.GetField(schema.AccessFieldProject))
+	record.isConverting = group.access.GetField(schema.AccessFieldConversionID) != 0
+	record.maySpanProjects = group.stat.GetField(schema.StatFieldMaySpanProjects) != 0
+	expected := wire.Account{Project: record.project, UserID: uint32(group.access.GetField(schema.AccessFieldUserID))}
+	account, usage := group.stat.GetCharge()
+
+	c.inodeMutex.Lock()
+	defer c.inodeMutex.Unlock()
+	if isCounted := usage.InodeCount > 0; isCounted && account != expected || !isCounted && a.isComplete {
+		c.reportProblem(KindWrongUsage, group.inode, "it is not counted for its owner %d in its project %#x", expected.UserID, expected.Project)
+		a.miscountedInodes = append(a.miscountedInodes, group.inode)
+	}
+	if record.isConverting && !a.awaitsConversion[group.inode] {
+		c.reportProblem(KindWrongProject, group.inode, "the conversion of its entries to project %#x has been lost", record.project)
+		a.unconvertedDirectories[group.inode] = true
+	}
+	if record.project == group.inode && record.parent != 0 && !a.hasQuota[group.inode] {
+		c.reportProblem(KindWrongProject, group.inode, "it is the root of a project, but its quota has been lost")
+		a.projectsWithoutQuota = append(a.projectsWithoutQuota, group.inode)
+	}
+}
+
+// checkEntryProject requires c.inodeMutex.
+func (c *checker) checkEntryProject(directory, target *inodeRecord) {
+	mayDiffer := directory.isConverting || target.maySpanProjects || target.project == target.number
+	if target.project != directory.project && !mayDiffer {
+		c.reportProblem(KindWrongProject, target.number, "it has project %#x, but its directory has project %#x", target.project, directory.project)
+		c.accounting.unconvertedDirectories[directory.number] = true
+	}
+}
+
+// checkCounters uses the latest state of each range, because counters have no versions.
+func (c *checker) checkCounters(ctx context.Context) error {
+	excess, err := quota.AuditUsage(ctx, c.config.KV, c.rangeConcurrency)
+	for _, counter := range excess.ListCounters() {
+		c.reportProblem(KindWrongUsage, 0, "the counters of user %d in project %#x differ from the inodes by %+d bytes and %+d inodes",
+			counter.UserId, counter.Project, counter.ByteCount, counter.InodeCount)
+		c.accounting.hasWrongCounters = true
+	}
+	return err
+}
+
+// repairAccounting takes a consistent tree.
+func (r *repairer) repairAccounting(ctx context.Context) error {
+	a, projects := r.accounting, fs.NewProjectTable(r.config.KV)
+	if count := len(a.miscountedInodes); count > 0 {
+		slices.Sort(a.miscountedInodes)
+		if err := r.recordRepair(fmt.Sprintf("corrected the accounts of %d inodes", count), projects.CountInodes(ctx, a.miscountedInodes)); err != nil {
+			return err
+		}
+	}
+	for _, project := range a.projectsWithoutQuota {
+		if err := r.commitRepair(ctx, fmt.Sprintf("restored the quota of directory %#x without limits", project),
+			kvclient.Put(wire.QuotaGroup, schema.QuotaKey(project), &wire.Value{}).WithConditions(kvclient.IsAbsent()),
+			kvclient.Check(project, schema.AccessKey(), kvclient.FieldEquals(schema.AccessFieldProject, int64(project))),
+		); err != nil {
+			return err
+		}
+	}
+	for _, directory := range slices.Sorted(maps.Keys(a.unconvertedDirectories)) {
+		if err := r.recordRepair(fmt.Sprintf("started to give the entries of directory %#x its project", directory), projects.RestartConversion(ctx, directory)); err != nil {
+			return err
+		}
+	}
+	if !a.hasWrongCounters {
+		return nil
+	}
+	return r.recordRepair("recounted the usage", quota.CorrectUsage(ctx, r.config.KV, r.rangeConcurrency))
+}

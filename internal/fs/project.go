@@ -1,0 +1,117 @@
+package fs
+
+// A project is a tree whose usage is counted apart. Its ID is the inode of its root directory.
+//
+// Invariant: the inode of an entry has the project of its directory, unless it is the root of a project, has
+// schema.StatFieldMaySpanProjects, or the directory is being converted. A directory that is being converted has a
+// conversion ID and a schema.ConversionKey, and gets both in the transaction that changes its project.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+func (r accessRecord) isProjectRoot() bool { return r.project == r.inode }
+
+// setProject moves the inode of access, and its usage, to project. The conversion of a directory's entries follows in the background.
+func (a *attempt) setProject(access accessRecord, project uint64) {
+	inode := access.inode
+	changes := []*wire.FieldChange{kvclient.SetField(schema.AccessFieldProject, int64(project))}
+	if access.isDirectory() {
+		changes = append(changes, kvclient.SetField(schema.AccessFieldConversionID, 1+rand.Int64N(math.MaxInt64)))
+		a.addMutations(kvclient.Put(schema.ConversionGroup, schema.ConversionKey(cmp.Or(project, access.project), inode), &wire.Value{}))
+	} else {
+		setFlag := kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldMaySpanProjects, 1))
+		a.addMutations(setFlag.WithGuards(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 2)))
+	}
+	a.addMutations(kvclient.Update(inode, schema.AccessKey(), changes...), kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldProject, int64(project))))
+}
+
+// inheritProject gives the inode of access the project of directory, unless it is the root of a project.
+func (a *attempt) inheritProject(access, directory accessRecord) {
+	if access.needsProjectOf(directory) {
+		a.setProject(access, directory.project)
+	}
+}
+
+func (r accessRecord) needsProjectOf(directory accessRecord) bool {
+	return r.project != directory.project && !r.isProjectRoot()
+}
+
+// isConverting reports whether a directory is entering or leaving one of projects.
+func (t *transactor) isConverting(ctx context.Context, projects ...uint64) (bool, error) {
+	var scans []*wire.Read
+	for _, project := range projects {
+		prefix := schema.ProjectConversionPrefix(project)
+		scans = append(scans, kvclient.ScanKeys(schema.ConversionGroup, prefix, wire.GetPrefixEnd(prefix), 1))
+	}
+	results, err := t.kv.Read(ctx, scans...)
+	for _, result := range results {
+		if len(result.Rows) > 0 {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// checkProjectChange decides whether inode may get a name in newProject. isTransferable reports that it is no directory and keeps no other name.
+// Nothing is refused during a conversion, because two directories of one tree can then have different projects.
+func (a *attempt) checkProjectChange(inode, oldProject, newProject uint64, isTransferable bool) error {
+	refusal := cmp.Or(a.limits.checkInodeLimit(newProject), a.limits.checkByteLimit(newProject))
+	if !isTransferable {
+		refusal = fmt.Errorf("inode %#x is a directory or has another name, and cannot move from project %#x to project %#x: %w", inode, oldProject, newProject, syscall.EXDEV)
+	}
+	if refusal == nil {
+		return nil
+	}
+	if isConverting, err := a.isConverting(a.ctx, oldProject, newProject); err != nil || isConverting {
+		return err
+	}
+	return refusal
+}
+
+// moveToProject follows the move of the inode of source to directory. A conversion
+// could miss an entry that moves, also within its directory, so the move converts it.
+func (a *attempt) moveToProject(source locatedEntry, directory accessRecord) error {
+	changesProject := source.directory.project != directory.project
+	if !changesProject && source.directory.conversionID == 0 {
+		return nil
+	}
+	access, err := a.getAccess(source.Inode)
+	if err == nil && changesProject {
+		var hasOneLink bool
+		if !source.isDirectory() {
+			hasOneLink, err = a.isStatFieldWithin(source.Inode, schema.StatFieldLinkCount, 1, 1)
+		}
+		if err == nil {
+			err = a.checkProjectChange(source.Inode, source.directory.project, directory.project, hasOneLink)
+		}
+	}
+	a.inheritProject(access, directory)
+	return err
+}
+
+// linkToProject follows the addition of a link in directory to the inode of access.
+func (a *attempt) linkToProject(access, directory accessRecord) error {
+	if access.project == directory.project {
+		return nil
+	}
+	a.setProject(access, directory.project)
+	// The project of such a file need not be that of any of its names.
+	if maySpanProjects, err := a.isStatFieldWithin(access.inode, schema.StatFieldMaySpanProjects, 1, 1); err != nil || maySpanProjects {
+		return err
+	}
+	isUnnamed, err := a.isStatFieldWithin(access.inode, schema.StatFieldLinkCount, 0, 0)
+	if err != nil {
+		return err
+	}
+	return a.checkProjectChange(access.inode, access.project, directory.project, isUnnamed)
+}

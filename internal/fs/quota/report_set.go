@@ -1,0 +1,53 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const lastMetadataGroup = wire.FirstDataGroup - 1
+
+// reportSet holds the newest reports of disjoint ranges, in order. Splits and merges move counters
+// between ranges, so a sum is meaningful only if the reports cover every metadata group.
+type reportSet []sourcedReport
+
+type sourcedReport struct {
+	*wire.UsageReport
+	// address is that of the reporting node, if it is known.
+	address string
+}
+
+// addReport replaces the reports that overlap report, unless one of them is newer.
+func (s *reportSet) addReport(report *wire.UsageReport, address string) {
+	reports := *s
+	startIndex := sort.Search(len(reports), func(index int) bool { return reports[index].LastGroup >= report.FirstGroup })
+	endIndex := sort.Search(len(reports), func(index int) bool { return reports[index].FirstGroup > report.LastGroup })
+	if !slices.ContainsFunc(reports[startIndex:endIndex], func(other sourcedReport) bool {
+		return cmp.Or(cmp.Compare(other.Generation, report.Generation), cmp.Compare(other.Timestamp, report.Timestamp)) > 0
+	}) {
+		*s = slices.Replace(reports, startIndex, endIndex, sourcedReport{report, address})
+	}
+}
+
+// findGap returns the first interval of metadata groups that no report covers.
+func (s *reportSet) findGap() (firstGroup, lastGroup uint64, isFound bool) {
+	firstGroup = wire.FirstMetadataGroup
+	for _, report := range *s {
+		if report.FirstGroup > firstGroup {
+			return firstGroup, report.FirstGroup - 1, true
+		}
+		firstGroup = report.LastGroup + 1
+	}
+	return firstGroup, lastMetadataGroup, firstGroup <= lastMetadataGroup
+}
+
+func (s *reportSet) sumCounters() wire.UsageTable {
+	table := wire.UsageTable{}
+	for _, report := range *s {
+		table.AddCounters(report.Counters)
+	}
+	return table
+}
