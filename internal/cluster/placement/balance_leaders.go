@@ -16,7 +16,7 @@ func (m *model) planLeaderBalance(refusesLeadership map[uint64]bool) {
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
 		for _, source := range nodes {
-			if r, target := findTransfer(source, minGain, refusesLeadership); r != nil {
+			if r, target := m.findTransfer(source, minGain, refusesLeadership); r != nil {
 				m.addAction(r, wire.PlacementAction_TRANSFER_LEADERSHIP, 0, target.id)
 				hasProgress = true
 			}
@@ -24,9 +24,13 @@ func (m *model) planLeaderBalance(refusesLeadership map[uint64]bool) {
 	}
 }
 
+func (n *nodeModel) acceptsLeadership(refusesLeadership map[uint64]bool) bool {
+	return n.isServing() && !n.isSaturated && !refusesLeadership[n.id]
+}
+
 // findTransfer returns the best transfer from source with a gain above minGain.
 // It returns nil if that transfer is throttled, because a worse one would have to be corrected later.
-func findTransfer(source *nodeModel, minGain int, refusesLeadership map[uint64]bool) (*rangeModel, *nodeModel) {
+func (m *model) findTransfer(source *nodeModel, minGain int, refusesLeadership map[uint64]bool) (*rangeModel, *nodeModel) {
 	var bestRange *rangeModel
 	var bestTarget *nodeModel
 	for s := range spaceCount {
@@ -35,7 +39,8 @@ func findTransfer(source *nodeModel, minGain int, refusesLeadership map[uint64]b
 				continue
 			}
 			for _, target := range r.voters {
-				if gain := getTransferGain(s, source, target); gain > minGain && target.isServing() && !target.isSaturated && !refusesLeadership[target.id] {
+				gain := getTransferGain(s, source, target)
+				if gain > minGain && target.acceptsLeadership(refusesLeadership) && m.preservesLoadBalance(r, r.getLeaderPart(), source, target) {
 					minGain, bestRange, bestTarget = gain, r, target
 				}
 			}

@@ -127,7 +127,8 @@ func isWorthMoving(s space, weight int64, source, target *nodeModel) bool {
 // are followers, and moving one of those interrupts no request.
 func (m *model) canMove(r *rangeModel, source, target *nodeModel) bool {
 	return isWorthMoving(r.space, r.weight, source, target) &&
-		r.isBalanceable() && r.canSendCopy() && source != r.leader && canReplace(r, source, target) && !m.overfillsTarget(r, source, target)
+		r.isBalanceable() && r.canSendCopy() && source != r.leader && canReplace(r, source, target) &&
+		!m.overfillsTarget(r, source, target) && m.mayMoveFollower(r, source, target)
 }
 
 // canReplace reports whether target can hold r, and leaves it in at least as many failure domains as source.

@@ -41,6 +41,7 @@ type CoordinatorConfig struct {
 type coordinator struct {
 	CoordinatorConfig
 	sizeBytes      map[uint64]int64
+	loads          loadTable
 	runningActions map[uint64]*wire.PlacementAction
 	retryTimes     map[uint64]time.Time
 	interval       time.Duration
@@ -52,6 +53,9 @@ type coordinator struct {
 	// transferBackoffs is indexed by target node ID. A plan counts each transfer as complete, so one that keeps
 	// failing, as to a node with a skewed clock, would cause others that the next plan reverses.
 	transferBackoffs map[uint64]transferBackoff
+
+	// avoidsLeadership is indexed by node ID, and holds the answers to the last poll.
+	avoidsLeadership map[uint64]bool
 
 	// Every node keeps slowness current, as of slownessTime, so that a new coordinator reverses no move.
 	slowness     slownessTable
@@ -74,6 +78,8 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 	c := &coordinator{
 		CoordinatorConfig: config,
 		sizeBytes:         map[uint64]int64{},
+		loads:             loadTable{},
+		avoidsLeadership:  map[uint64]bool{},
 		runningActions:    map[uint64]*wire.PlacementAction{},
 		retryTimes:        map[uint64]time.Time{},
 		transferBackoffs:  map[uint64]transferBackoff{},
@@ -114,7 +120,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 		return
 	}
 	if !time.Now().Before(c.nextPollTime) {
-		maps.Copy(c.sizeBytes, FetchRangeSizes(ctx, c.Client, members))
+		c.pollLeaders(ctx, members)
 		c.nextPollTime = time.Now().Add(c.interval)
 	}
 
@@ -122,10 +128,11 @@ func (c *coordinator) runRound(ctx context.Context) {
 		Members:           c.Directory.ListMembers(),
 		Routes:            c.Directory.ListRoutes(),
 		SizeBytes:         c.sizeBytes,
+		Loads:             c.loads,
 		Coding:            c.Coding,
 		RunningActions:    c.runningActions,
 		IsDeferred:        map[uint64]bool{},
-		RefusesLeadership: map[uint64]bool{},
+		RefusesLeadership: maps.Clone(c.avoidsLeadership),
 		ShareReductions:   c.slowness.getShareReductions(),
 	}
 	if hasUnderfilledNode(view) {
@@ -135,7 +142,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 	view.ToleratesNoise = time.Now().After(c.growthEndTime)
 	maps.DeleteFunc(c.transferBackoffs, func(_ uint64, b transferBackoff) bool { return time.Since(b.endTime) > maxTransferBackoff })
 	for nodeID, b := range c.transferBackoffs {
-		view.RefusesLeadership[nodeID] = time.Now().Before(b.endTime)
+		view.RefusesLeadership[nodeID] = c.avoidsLeadership[nodeID] || time.Now().Before(b.endTime)
 	}
 	maps.DeleteFunc(c.retryTimes, func(_ uint64, retryTime time.Time) bool { return time.Now().After(retryTime) })
 	for rangeID := range c.retryTimes {
@@ -147,6 +154,17 @@ func (c *coordinator) runRound(ctx context.Context) {
 		c.runningActions[rangeID] = assignment.Action
 		timeout := getCatchUpTimeout(c.sizeBytes[rangeID]) + 2*stepTimeout
 		c.tasks.Go(func() { c.runAction(ctx, assignment, timeout) })
+	}
+}
+
+// pollLeaders keeps the last size and load of a range that no node reports, as after a change of its leader.
+func (c *coordinator) pollLeaders(ctx context.Context, members []gossip.Member) {
+	for index, report := range fetchRangeReports(ctx, c.Client, members) {
+		maps.Copy(c.sizeBytes, report.GetSizeBytes())
+		for rangeID, load := range report.GetLoads() {
+			c.loads.recordLoad(rangeID, load)
+		}
+		c.avoidsLeadership[members[index].Record.NodeId] = report.GetAvoidsLeadership()
 	}
 }
 

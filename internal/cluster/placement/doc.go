@@ -3,8 +3,8 @@
 // # Roles
 //
 // The live node with the lowest ID is the coordinator. It reads the routes and
-// the liveness from its directory, polls the leaders for the sizes of their
-// ranges, calls Plan, and sends each action to the leader of its range. The
+// the liveness from its directory, polls the leaders for the sizes and loads of
+// their ranges, calls Plan, and sends each action to the leader of its range. The
 // coordinator has no durable state and needs no range to be available.
 //
 // Safety does not depend on there being one coordinator, or on its view. The
@@ -22,9 +22,10 @@
 //  3. replaces voters on decommissioned nodes,
 //  4. gives the ranges of the coded space their code, or seals them,
 //  5. spreads the voters of each range evenly over the failure domains,
-//  6. balances the replicas,
-//  7. moves file bytes off nodes that have far less free space than the others, and
-//  8. balances the leaders.
+//  6. relieves the nodes that have far more load than the others,
+//  7. balances the replicas,
+//  8. moves file bytes off nodes that have far less free space than the others, and
+//  9. balances the leaders.
 //
 // A drained or decommissioned node receives no replica and no leadership.
 //
@@ -46,6 +47,19 @@
 // few copysets and moves prefer those that exist.
 //
 // Each node sends and receives at most maxCopiesPerNode replicas at a time.
+//
+// # Load
+//
+// The load of a metadata or system range is the CPU time per second that its
+// leader estimates from its requests and their bytes. It consists of parts: one on
+// each voter for applying the writes, and one more on the leader. A node far above the
+// median first has its large ranges split. It then loses one part in each plan, by a
+// transfer of leadership or by the move of a follower. If every follower of a
+// range is too busy to lead it, one is first replaced by an idle node.
+//
+// Those actions lower the sum of the squared loads by a margin, and the balance of
+// counts and bytes moves a part only to a node with far less load. Noise never
+// reaches Plan (load_table.go), so the actions for a steady load end.
 //
 // # Pressure
 //

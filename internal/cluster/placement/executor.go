@@ -65,7 +65,7 @@ func RegisterHandlers(server *rpc.Server, client *rpc.Client, localStore *kvserv
 	e := &executor{client: client, directory: directory, store: localStore, metrics: Metrics{counts: map[actionOutcome]float64{}}}
 	rpc.Handle(server, methodExecuteAction, e.handleAction)
 	rpc.Handle(server, methodGetRangeSizes, func(context.Context, *wire.RangeSizesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-		return &wire.RangeSizesResponse{SizeBytes: ListLeaderSizes(localStore)}, nil, nil
+		return buildRangeReport(localStore), nil, nil
 	})
 	rpc.Handle(server, methodGetOwnRecord, func(context.Context, *wire.NodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 		return directory.GetSelf().Record, nil, nil

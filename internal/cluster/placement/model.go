@@ -66,6 +66,7 @@ type nodeModel struct {
 	tolerance   [spaceCount]int64
 	voterCount  [spaceCount]int
 	leaderCount [spaceCount]int
+	load        nodeLoad
 	// These count the running and planned actions that involve the node.
 	incomingCopyCount, outgoingCopyCount, transferCount int
 }
@@ -89,6 +90,8 @@ type rangeModel struct {
 	isSizeKnown bool
 	weight      int64
 	voters      []*nodeModel
+	// load is nil until a leader has reported it.
+	load *wire.RangeLoad
 	// leader is nil unless it is a live voter.
 	leader *nodeModel
 	// isChangeable is false for a range that has an action, is deferred, is in
@@ -142,6 +145,8 @@ type model struct {
 	// baseWeight is the weight of an empty range.
 	baseWeight [spaceCount]int64
 	meanWeight [spaceCount]int64
+	// loadLimits is the zero value until assignLoads.
+	loadLimits loadLimits
 	// minFreeShare is the value of nodeModel.getFreeShare below which a node is overfilled.
 	minFreeShare float64
 	copysets     map[uint64]bool
@@ -181,6 +186,7 @@ func buildModel(view View) *model {
 	for _, route := range view.Routes {
 		r := m.addRange(route, view.SizeBytes[route.Range.RangeId])
 		_, r.isSizeKnown = view.SizeBytes[route.Range.RangeId]
+		r.load = view.Loads[route.Range.RangeId]
 		if action := view.RunningActions[route.Range.RangeId]; action != nil {
 			m.applyAction(r, action)
 		}
@@ -254,6 +260,7 @@ func (r *rangeModel) setLeader(node *nodeModel) {
 // applyAction changes the model as if action were complete. The route may already show that it is.
 func (m *model) applyAction(r *rangeModel, action *wire.PlacementAction) {
 	r.isChangeable = false
+	m.applyLoadChange(r, action)
 	switch action.Kind {
 	case wire.PlacementAction_TRANSFER_LEADERSHIP:
 		target := m.getNode(action.TargetNodeId)

@@ -21,6 +21,8 @@ type View struct {
 	Routes    []*wire.Route
 	SizeBytes map[uint64]int64
 	Coding    Coding
+	// Loads holds the last load that a leader has reported for each range.
+	Loads map[uint64]*wire.RangeLoad
 	// LacksSpaceForCopies keeps coded ranges from being sealed.
 	LacksSpaceForCopies bool
 	// ToleratesNoise accepts the imbalance of the data that hashing causes by chance.
@@ -49,6 +51,7 @@ func Plan(view View) []Assignment {
 	m.planDecommissions()
 	m.planCoding()
 	m.planDomainSeparation()
+	m.planLoadBalance(view.RefusesLeadership)
 	for s := range spaceCount {
 		m.planReplicaBalance(s)
 	}

@@ -20,6 +20,9 @@ type simulation struct {
 	routesByID    map[uint64]*wire.Route
 	memberIndexes map[uint64]int
 
+	// splitRange completes a split, in a simulation that expects one.
+	splitRange func(route *wire.Route, splitGroup uint64)
+
 	roundCount, moveCount, transferCount int
 }
 
@@ -118,6 +121,10 @@ func (s *simulation) runRound() {
 }
 
 func (s *simulation) completeAction(route *wire.Route, action *wire.PlacementAction) {
+	if action.Kind == wire.PlacementAction_SPLIT {
+		s.splitRange(route, action.SplitGroup)
+		return
+	}
 	descriptor := route.Range
 	isRemoval := action.Kind == wire.PlacementAction_REMOVE_LEARNER || action.Kind == wire.PlacementAction_REMOVE_VOTER
 	if !isRemoval {

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
@@ -17,10 +16,10 @@ const (
 	sizeCallConcurrency = 32
 )
 
-// FetchRangeSizes asks the live members for the sizes of the ranges that they
-// lead, and returns them by range ID. It omits the ranges of a node that does not answer.
-func FetchRangeSizes(ctx context.Context, client *rpc.Client, members []gossip.Member) map[uint64]int64 {
-	nodeSizes := concurrent.Map(members, sizeCallConcurrency, func(member gossip.Member) map[uint64]int64 {
+// fetchRangeReports asks the live members for the sizes and loads of the ranges that
+// they lead. The result is parallel to members, and has nil for a node that does not answer.
+func fetchRangeReports(ctx context.Context, client *rpc.Client, members []gossip.Member) []*wire.RangeSizesResponse {
+	return concurrent.Map(members, sizeCallConcurrency, func(member gossip.Member) *wire.RangeSizesResponse {
 		if member.Liveness != gossip.Live {
 			return nil
 		}
@@ -30,13 +29,14 @@ func FetchRangeSizes(ctx context.Context, client *rpc.Client, members []gossip.M
 		if _, err := client.Call(ctx, member.Record.Address, methodGetRangeSizes, &wire.RangeSizesRequest{}, response, nil); err != nil {
 			return nil
 		}
-		return response.SizeBytes
+		return response
 	})
-	sizeBytes := map[uint64]int64{}
-	for _, sizes := range nodeSizes {
-		maps.Copy(sizeBytes, sizes)
+}
+
+func buildRangeReport(localStore *kvserver.Store) *wire.RangeSizesResponse {
+	return &wire.RangeSizesResponse{
+		SizeBytes: ListLeaderSizes(localStore), Loads: localStore.ListLeaderLoads(), AvoidsLeadership: localStore.GetHost().AvoidsLeadership(),
 	}
-	return sizeBytes
 }
 
 // ListLeaderSizes returns the sizes of the ranges that the node leads, by range ID.

@@ -97,7 +97,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		return nil, err
 	}
 	defer func() { response.LastCommand = r.describeLastCommand() }()
-	r.load.recordRequest(group)
+	defer r.load.recordRequest(request, response)
 	response.IsLocalityBusy = s.busyLocalities.containsGroup(group)
 	var err error
 	switch body := request.Body.(type) {

@@ -58,6 +58,7 @@ func computeDataSplitBytes(nodeUsedBytes, clusterUsedBytes uint64) int64 {
 
 // planSplit returns the task that measures or splits the range, or nil.
 func (r *rangeServer) planSplit(descriptor *wire.RangeDescriptor, limits sweepLimits) sweepTask {
+	loadSplitGroup := r.load.advanceWindow(descriptor, r.replica.GetLeaderTerm(), r.store.clock.source.ReadMonotonic())
 	threshold := r.store.splitBytes
 	if wire.GetSpace(descriptor.FirstGroup).HoldsPayloads() {
 		threshold = r.maintenance.chooseDataSplitBytes(descriptor, limits, time.Now())
@@ -68,8 +69,8 @@ func (r *rangeServer) planSplit(descriptor *wire.RangeDescriptor, limits sweepLi
 	if state.IsSizeEstimated || state.SizeBytes > max(threshold, r.maintenance.unsplittableBytes*5/4) {
 		return r.measureAndSplit
 	}
-	if group, isOverloaded := r.load.findSplitGroup(descriptor, r.store.clock.source.ReadMonotonic()); isOverloaded {
-		return func(ctx context.Context) error { return r.replica.Split(ctx, group) }
+	if loadSplitGroup != 0 {
+		return func(ctx context.Context) error { return r.replica.Split(ctx, loadSplitGroup) }
 	}
 	return nil
 }

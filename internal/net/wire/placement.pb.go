@@ -187,7 +187,7 @@ func (x *PlacementAction) GetIsSealed() bool {
 	return false
 }
 
-// RangeSizesRequest asks a node for the sizes of the ranges that it leads.
+// RangeSizesRequest asks a node for the sizes and loads of the ranges that it leads.
 type RangeSizesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -227,9 +227,12 @@ func (*RangeSizesRequest) Descriptor() ([]byte, []int) {
 type RangeSizesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// size_bytes maps range IDs to sizes.
-	SizeBytes     map[uint64]int64 `protobuf:"bytes,1,rep,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizeBytes map[uint64]int64 `protobuf:"bytes,1,rep,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// loads maps range IDs to loads. It omits the ranges of file bytes, and those that are not yet measured.
+	Loads            map[uint64]*RangeLoad `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AvoidsLeadership bool                  `protobuf:"varint,3,opt,name=avoids_leadership,json=avoidsLeadership,proto3" json:"avoids_leadership,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RangeSizesResponse) Reset() {
@@ -269,6 +272,101 @@ func (x *RangeSizesResponse) GetSizeBytes() map[uint64]int64 {
 	return nil
 }
 
+func (x *RangeSizesResponse) GetLoads() map[uint64]*RangeLoad {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+func (x *RangeSizesResponse) GetAvoidsLeadership() bool {
+	if x != nil {
+		return x.AvoidsLeadership
+	}
+	return false
+}
+
+// RangeLoad is the estimated CPU time per second of the requests to a range.
+type RangeLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// last_group is the bound of the range during the measurement.
+	LastGroup   uint64  `protobuf:"fixed64,1,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
+	LeaderCores float64 `protobuf:"fixed64,2,opt,name=leader_cores,json=leaderCores,proto3" json:"leader_cores,omitempty"`
+	// follower_cores is the load of each follower.
+	FollowerCores float64 `protobuf:"fixed64,3,opt,name=follower_cores,json=followerCores,proto3" json:"follower_cores,omitempty"`
+	// split_group is the boundary that divides the load most evenly, or 0.
+	SplitGroup uint64 `protobuf:"fixed64,4,opt,name=split_group,json=splitGroup,proto3" json:"split_group,omitempty"`
+	// split_share is the fraction of the load on the smaller side of split_group.
+	SplitShare    float64 `protobuf:"fixed64,5,opt,name=split_share,json=splitShare,proto3" json:"split_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeLoad) Reset() {
+	*x = RangeLoad{}
+	mi := &file_internal_net_wire_placement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeLoad) ProtoMessage() {}
+
+func (x *RangeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_placement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
+func (*RangeLoad) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_placement_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RangeLoad) GetLastGroup() uint64 {
+	if x != nil {
+		return x.LastGroup
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetLeaderCores() float64 {
+	if x != nil {
+		return x.LeaderCores
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetFollowerCores() float64 {
+	if x != nil {
+		return x.FollowerCores
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetSplitGroup() uint64 {
+	if x != nil {
+		return x.SplitGroup
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetSplitShare() float64 {
+	if x != nil {
+		return x.SplitShare
+	}
+	return 0
+}
+
 var File_internal_net_wire_placement_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_placement_proto_rawDesc = "" +
@@ -292,13 +390,28 @@ const file_internal_net_wire_placement_proto_rawDesc = "" +
 	"\x05SPLIT\x10\x05\x12\f\n" +
 	"\bSET_CODE\x10\x06\x12\t\n" +
 	"\x05MERGE\x10\a\"\x13\n" +
-	"\x11RangeSizesRequest\"\xa1\x01\n" +
+	"\x11RangeSizesRequest\"\xe2\x02\n" +
 	"\x12RangeSizesResponse\x12M\n" +
 	"\n" +
-	"size_bytes\x18\x01 \x03(\v2..nereid.wire.RangeSizesResponse.SizeBytesEntryR\tsizeBytes\x1a<\n" +
+	"size_bytes\x18\x01 \x03(\v2..nereid.wire.RangeSizesResponse.SizeBytesEntryR\tsizeBytes\x12@\n" +
+	"\x05loads\x18\x02 \x03(\v2*.nereid.wire.RangeSizesResponse.LoadsEntryR\x05loads\x12+\n" +
+	"\x11avoids_leadership\x18\x03 \x01(\bR\x10avoidsLeadership\x1a<\n" +
 	"\x0eSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aP\n" +
+	"\n" +
+	"LoadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.nereid.wire.RangeLoadR\x05value:\x028\x01\"\xb6\x01\n" +
+	"\tRangeLoad\x12\x1d\n" +
+	"\n" +
+	"last_group\x18\x01 \x01(\x06R\tlastGroup\x12!\n" +
+	"\fleader_cores\x18\x02 \x01(\x01R\vleaderCores\x12%\n" +
+	"\x0efollower_cores\x18\x03 \x01(\x01R\rfollowerCores\x12\x1f\n" +
+	"\vsplit_group\x18\x04 \x01(\x06R\n" +
+	"splitGroup\x12\x1f\n" +
+	"\vsplit_share\x18\x05 \x01(\x01R\n" +
+	"splitShareB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_placement_proto_rawDescOnce sync.Once
@@ -313,26 +426,30 @@ func file_internal_net_wire_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_net_wire_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_net_wire_placement_proto_goTypes = []any{
 	(PlacementAction_Kind)(0),  // 0: nereid.wire.PlacementAction.Kind
 	(*PlacementAction)(nil),    // 1: nereid.wire.PlacementAction
 	(*RangeSizesRequest)(nil),  // 2: nereid.wire.RangeSizesRequest
 	(*RangeSizesResponse)(nil), // 3: nereid.wire.RangeSizesResponse
-	nil,                        // 4: nereid.wire.RangeSizesResponse.SizeBytesEntry
-	(*RangeDescriptor)(nil),    // 5: nereid.wire.RangeDescriptor
-	(*ErasureCode)(nil),        // 6: nereid.wire.ErasureCode
+	(*RangeLoad)(nil),          // 4: nereid.wire.RangeLoad
+	nil,                        // 5: nereid.wire.RangeSizesResponse.SizeBytesEntry
+	nil,                        // 6: nereid.wire.RangeSizesResponse.LoadsEntry
+	(*RangeDescriptor)(nil),    // 7: nereid.wire.RangeDescriptor
+	(*ErasureCode)(nil),        // 8: nereid.wire.ErasureCode
 }
 var file_internal_net_wire_placement_proto_depIdxs = []int32{
 	0, // 0: nereid.wire.PlacementAction.kind:type_name -> nereid.wire.PlacementAction.Kind
-	5, // 1: nereid.wire.PlacementAction.range:type_name -> nereid.wire.RangeDescriptor
-	6, // 2: nereid.wire.PlacementAction.code:type_name -> nereid.wire.ErasureCode
-	4, // 3: nereid.wire.RangeSizesResponse.size_bytes:type_name -> nereid.wire.RangeSizesResponse.SizeBytesEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 1: nereid.wire.PlacementAction.range:type_name -> nereid.wire.RangeDescriptor
+	8, // 2: nereid.wire.PlacementAction.code:type_name -> nereid.wire.ErasureCode
+	5, // 3: nereid.wire.RangeSizesResponse.size_bytes:type_name -> nereid.wire.RangeSizesResponse.SizeBytesEntry
+	6, // 4: nereid.wire.RangeSizesResponse.loads:type_name -> nereid.wire.RangeSizesResponse.LoadsEntry
+	4, // 5: nereid.wire.RangeSizesResponse.LoadsEntry.value:type_name -> nereid.wire.RangeLoad
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_placement_proto_init() }
@@ -347,7 +464,7 @@ func file_internal_net_wire_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_placement_proto_rawDesc), len(file_internal_net_wire_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
