@@ -34,6 +34,8 @@ type Config struct {
 	// because a write waits up to 0.63 s for the lease of a process that has exited:
 	// set it in a long-lived process. See journal/design/metadata-scale.md.
 	UsesLeases bool
+	// Umask holds the permissions that a new file or directory lacks, unless its directory has a default ACL.
+	Umask iofs.FileMode
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -65,6 +67,7 @@ func connectClient(ctx context.Context, clientConfig Config, options connection.
 	if err != nil {
 		return nil, err
 	}
+	credentials.Umask = uint32(clientConfig.Umask.Perm())
 	options.Network, options.Logger = rpc.TCPNetwork{}, cmp.Or(clientConfig.Logger, slog.New(slog.DiscardHandler))
 	opened, err := connection.Open(ctx, config.Client{
 		Addresses:      clientConfig.Addresses,

@@ -3,7 +3,7 @@
 // A [Client] has methods like the functions of package os. Paths are
 // slash-separated and start at the root of the cluster's filesystem. Calls are
 // checked against the user and groups of the process, and permission bits are
-// used as given, with no umask. [Client.FS] adapts a directory to package io/fs.
+// limited only by a default ACL or [Config.Umask]. [Client.FS] adapts a directory to package io/fs.
 //
 // Every call that succeeds is durable and visible to all clients and mounts when
 // it returns. Each Read, ReadAt, Write and WriteAt is atomic, whatever its

@@ -125,7 +125,7 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 	if info.IsDir() {
 		return fmt.Errorf("%s is a directory, which needs -r", sourceArgument)
 	}
-	output, err := destination.createFile(ctx, cluster, info.Name(), applyUmask(info.Mode().Perm()))
+	output, err := destination.createFile(ctx, cluster, info.Name(), info.Mode().Perm())
 	if err != nil {
 		return err
 	}

@@ -72,6 +72,7 @@ func (o *connectionOptions) connectClient(ctx context.Context) (*client.Client, 
 	if err != nil {
 		return nil, err
 	}
+	clientConfig.Umask = getUmask()
 	return client.Connect(ctx, clientConfig)
 }
 

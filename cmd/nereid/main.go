@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newInfoCommand(),
 		newFsckCommand(),
 		newSnapshotCommand(),
+		newACLCommand(),
 		newCopyCommand(),
 		newRemoveCommand(),
 		newWriteCommand(),

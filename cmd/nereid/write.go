@@ -48,7 +48,7 @@ func runWrite(ctx context.Context, options writeOptions, argument string) error 
 		return err
 	}
 	defer cluster.Close()
-	transaction, err := cluster.BeginWrite(ctx, path, applyUmask(0o666))
+	transaction, err := cluster.BeginWrite(ctx, path, 0o666)
 	if err != nil {
 		return err
 	}
@@ -70,8 +70,8 @@ func copyStream(destination io.Writer, source io.Reader) error {
 	return err
 }
 
-func applyUmask(permissions fs.FileMode) fs.FileMode {
+func getUmask() fs.FileMode {
 	umask := syscall.Umask(0)
 	syscall.Umask(umask)
-	return permissions &^ fs.FileMode(umask)
+	return fs.FileMode(umask)
 }

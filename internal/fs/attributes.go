@@ -20,6 +20,7 @@ type Attributes struct {
 	Mode    uint32
 	UserID  uint32
 	GroupID uint32
+	ACLs    ACLs
 	// Device is the device number of a character or block device.
 	Device    uint32
 	LinkCount uint32
@@ -56,6 +57,7 @@ type accessRecord struct {
 	// parent is 0 unless the inode is a directory that has not been removed.
 	parent uint64
 	target string
+	acls   ACLs
 	// project is the inode of the root directory of the inode's project, or 0.
 	project uint64
 	// conversionID is 0 unless an entry of the directory may have another project.
@@ -63,7 +65,7 @@ type accessRecord struct {
 }
 
 func decodeAccess(inode uint64, value *wire.Value) accessRecord {
-	return accessRecord{
+	access := accessRecord{
 		inode: inode,
 		mode: uint32(value.GetField(schema.AccessFieldType) |
 			value.GetField(schema.AccessFieldPermissions) |
@@ -72,11 +74,16 @@ func decodeAccess(inode uint64, value *wire.Value) accessRecord {
 		groupID: uint32(value.GetField(schema.AccessFieldGroupID)),
 		device:  uint32(value.GetField(schema.AccessFieldDevice)),
 		parent:  uint64(value.GetField(schema.AccessFieldParent)),
-		target:  string(value.GetData()),
 
 		project:      uint64(value.GetField(schema.AccessFieldProject)),
 		conversionID: value.GetField(schema.AccessFieldConversionID),
 	}
+	if access.getType() == syscall.S_IFLNK {
+		access.target = string(value.GetData())
+	} else {
+		access.acls = decodeACLs(value.GetData())
+	}
+	return access
 }
 
 func (r accessRecord) encode() *wire.Value {
@@ -90,7 +97,7 @@ func (r accessRecord) encode() *wire.Value {
 	fields[schema.AccessFieldParent] = int64(r.parent)
 	fields[schema.AccessFieldProject] = int64(r.project)
 	fields[schema.AccessFieldConversionID] = r.conversionID
-	return &wire.Value{Fields: fields, Data: []byte(r.target)}
+	return &wire.Value{Fields: fields, Data: append(r.acls.encode(), r.target...)}
 }
 
 func (r accessRecord) getType() uint32 { return r.mode & syscall.S_IFMT }
@@ -116,6 +123,7 @@ func makeAttributes(access accessRecord, stat *wire.Value) *Attributes {
 		Mode:           access.mode,
 		UserID:         access.userID,
 		GroupID:        access.groupID,
+		ACLs:           access.acls,
 		Device:         access.device,
 		LinkCount:      uint32(stat.GetField(schema.StatFieldLinkCount)),
 		Size:           stat.GetField(wire.ExtentFieldLength),

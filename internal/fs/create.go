@@ -135,6 +135,7 @@ func (a *attempt) addInode(credentials Credentials, directory, template accessRe
 			access.mode &^= syscall.S_ISGID
 		}
 	}
+	access = access.inheritPermissions(directory, credentials.Umask)
 	a.addLeasedMutations(buildInode(access, linkCount)...)
 	return access, nil
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/fs/acl"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -22,6 +23,8 @@ type Import struct {
 	Attributes *Attributes
 	Target     string
 	Xattrs     map[string]string
+	// InheritsACL applies the default ACL of the directory, as a create does, unless Xattrs has an access ACL.
+	InheritsACL bool
 	// DataByOffset holds the disjoint intervals of a regular file that are no holes.
 	DataByOffset map[int64][]byte
 }
@@ -48,6 +51,11 @@ func (a *attempt) checkReplacement(credentials Credentials, entry locatedEntry, 
 func (f *FileSystem) ImportEntry(ctx context.Context, credentials Credentials, parent uint64, name string, imported Import, replacement Replacement) (attributes *Attributes, _ error) {
 	if err := imported.validate(credentials); err != nil {
 		return nil, err
+	}
+	if _, hasACL := imported.Xattrs[acl.AccessName]; hasACL {
+		if err := f.checkACLsEnabled(ctx); err != nil {
+			return nil, err
+		}
 	}
 	err := f.allocator.createWithNewInode(ctx, parent, imported.Attributes.Mode, func(inode uint64) error {
 		var access accessRecord
@@ -100,7 +108,19 @@ func (a *attempt) addImportedInode(credentials Credentials, directory accessReco
 	if err != nil {
 		return access, err
 	}
+	if !imported.InheritsACL {
+		access.acls.Access = ""
+	}
+	var xattrCount int64
 	for name, value := range imported.Xattrs {
+		if acl.IsName(name) {
+			if access, err = access.applyACL(credentials, name, value); err != nil {
+				return access, err
+			}
+			continue
+		}
+		xattrCount++
+		access.mode |= syscall.S_IWUSR // An ACL can have removed it. The final mode is set below.
 		if err := cmp.Or(validateXattrName(name), validateXattrLength(len(value)), credentials.checkXattrPermission(access, name, MayWrite)); err != nil {
 			return access, err
 		}
@@ -122,7 +142,7 @@ func (a *attempt) addImportedInode(credentials Credentials, directory accessReco
 		extent := &wire.Extent{Offset: offset, Length: int64(len(data)), Data: data}
 		a.addMutations(kvclient.WriteExtent(inode, schema.StatKey(), &wire.WriteExtent{Mode: wire.WriteExtent_AT_OFFSET, Extent: extent}))
 	}
-	fieldChanges := []*wire.FieldChange{kvclient.SetField(schema.StatFieldXattrCount, int64(len(imported.Xattrs)))}
+	fieldChanges := []*wire.FieldChange{kvclient.SetField(schema.StatFieldXattrCount, xattrCount)}
 	if source.IsRegular() {
 		fieldChanges = append(fieldChanges, kvclient.SetField(wire.ExtentFieldLength, source.Size))
 	}

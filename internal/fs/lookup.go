@@ -99,10 +99,10 @@ func (f *FileSystem) GetLeasedAttributes(inode uint64) *Attributes {
 
 // withAccess returns a with the mode and the owner of access.
 func (a *Attributes) withAccess(access accessRecord) *Attributes {
-	if a.Mode == access.mode && a.UserID == access.userID && a.GroupID == access.groupID && a.Parent == access.parent {
+	if a.Mode == access.mode && a.UserID == access.userID && a.GroupID == access.groupID && a.Parent == access.parent && a.ACLs == access.acls {
 		return a
 	}
 	changed := *a
-	changed.Mode, changed.UserID, changed.GroupID, changed.Parent = access.mode, access.userID, access.groupID, access.parent
+	changed.Mode, changed.UserID, changed.GroupID, changed.Parent, changed.ACLs = access.mode, access.userID, access.groupID, access.parent, access.acls
 	return &changed
 }

@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"sync/atomic"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -28,6 +30,8 @@ type metadataCache struct {
 	subdirectories subdirectoryCache
 	// speculativeReadCache holds nil for an absent key.
 	speculativeReadCache *lru.Cache[storeKey, *wire.Value]
+	// areACLsEnabled needs no lease, because the setting is never reversed.
+	areACLsEnabled atomic.Bool
 }
 
 // cachedValue is the result of metadataCache.findValue.

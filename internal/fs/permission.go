@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
 // Credentials identifies the caller. The zero value is the superuser, who
@@ -15,6 +17,8 @@ import (
 type Credentials struct {
 	UserID  uint32
 	GroupID uint32
+	// Umask holds the permission bits that a new inode lacks, unless its directory has a default ACL.
+	Umask uint32
 	// ListGroups returns the supplementary groups, and may be nil. It is called
 	// only when they decide a check, because they can be costly to obtain.
 	ListGroups func() []uint32
@@ -29,13 +33,14 @@ type Credentials struct {
 type CheckedState struct {
 	Inode                           uint64
 	Mode, ModeMask, UserID, GroupID uint32
+	ACL                             acl.Extension
 }
 
 func (c Credentials) confirmCheck(access accessRecord, modeMask uint32) error {
 	if c.ConfirmCheck == nil {
 		return nil
 	}
-	return c.ConfirmCheck(CheckedState{access.inode, access.mode, modeMask, access.userID, access.groupID})
+	return c.ConfirmCheck(CheckedState{access.inode, access.mode, modeMask, access.userID, access.groupID, access.acls.Access})
 }
 
 // CapabilityScope holds the IDs that a caller's user namespace must map for a capability
@@ -100,7 +105,7 @@ func (c Credentials) hasPermission(access accessRecord, mask uint32) bool {
 	const anyExecuteBit = 0o111
 	executesFile := mask&MayExecute != 0 && !access.isDirectory()
 	switch {
-	case c.isPermittedByMode(access, mask):
+	case c.isPermittedByIdentity(access, mask):
 		return true
 	case executesFile && access.mode&anyExecuteBit == 0:
 		return false
@@ -109,9 +114,12 @@ func (c Credentials) hasPermission(access accessRecord, mask uint32) bool {
 		mask&MayWrite == 0 && !executesFile && c.isCapable(unix.CAP_DAC_READ_SEARCH, access.getScope())
 }
 
-func (c Credentials) isPermittedByMode(access accessRecord, mask uint32) bool {
+func (c Credentials) isPermittedByIdentity(access accessRecord, mask uint32) bool {
 	if c.UserID == access.userID {
 		return (access.mode>>6)&mask == mask
+	}
+	if extension := access.acls.Access; extension.IsEffective(access.mode) {
+		return extension.IsPermitted(acl.Caller{UserID: c.UserID, IsMember: c.isMember}, mask, access.mode, access.groupID)
 	}
 	allowsGroup, allowsOthers := (access.mode>>3)&mask == mask, access.mode&mask == mask
 	if allowsGroup != allowsOthers && c.isMember(access.groupID) {
@@ -120,11 +128,13 @@ func (c Credentials) isPermittedByMode(access accessRecord, mask uint32) bool {
 	return allowsOthers
 }
 
-// isPermittedInAnyGroups is isPermittedByMode whatever the supplementary groups.
+// isPermittedInAnyGroups is isPermittedByIdentity whatever the supplementary groups.
 func (c Credentials) isPermittedInAnyGroups(access accessRecord, mask uint32) bool {
 	requiredBits := mask<<3 | mask
 	if c.UserID == access.userID {
 		requiredBits = mask << 6
+	} else if access.acls.Access != "" {
+		return access.acls.Access.GetPublicPermissions(access.mode)&mask == mask
 	} else if c.GroupID == access.groupID {
 		requiredBits = mask << 3
 	}
@@ -135,7 +145,11 @@ func (c Credentials) checkPermission(access accessRecord, mask uint32) error {
 	if c.isPermittedInAnyGroups(access, mask) {
 		return nil
 	}
-	if err := c.confirmCheck(access, mask<<6|mask<<3|mask); err != nil {
+	modeMask := mask<<6 | mask<<3 | mask
+	if access.acls.Access != "" {
+		modeMask |= syscall.S_IRWXG // These bits decide whether the ACL is effective.
+	}
+	if err := c.confirmCheck(access, modeMask); err != nil {
 		return err
 	}
 	if c.hasPermission(access, mask) {

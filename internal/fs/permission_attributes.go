@@ -19,5 +19,5 @@ func (c Credentials) CheckReadOpen(attributes *Attributes) error {
 
 // getAccess omits the target of a symbolic link.
 func (a *Attributes) getAccess() accessRecord {
-	return accessRecord{inode: a.Inode, mode: a.Mode, userID: a.UserID, groupID: a.GroupID, device: a.Device, parent: a.Parent}
+	return accessRecord{inode: a.Inode, mode: a.Mode, userID: a.UserID, groupID: a.GroupID, device: a.Device, parent: a.Parent, acls: a.ACLs}
 }

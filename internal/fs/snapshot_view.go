@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
@@ -144,17 +143,8 @@ func (s *Snapshot) GetXattr(ctx context.Context, credentials Credentials, inode 
 }
 
 // ListXattrs is FileSystem.ListXattrs in the snapshot.
-func (s *Snapshot) ListXattrs(ctx context.Context, credentials Credentials, inode uint64) (names []string, _ error) {
-	for startKey := schema.XattrPrefix(); ; {
-		results, err := s.readValues(ctx, kvclient.ScanKeys(inode, startKey, wire.GetPrefixEnd(schema.XattrPrefix()), MaxXattrCount))
-		if err != nil {
-			return nil, err
-		}
-		if names = slices.Concat(names, credentials.listVisibleXattrs(results[0].Rows)); !results[0].IsTruncated {
-			return names, nil
-		}
-		startKey = getKeyAfter(results[0].Rows)
-	}
+func (s *Snapshot) ListXattrs(ctx context.Context, credentials Credentials, inode uint64) ([]string, error) {
+	return listXattrs(ctx, s.readValues, credentials, inode)
 }
 
 // NewReader returns a reader of the regular file that has attributes in the snapshot. It sends no request.

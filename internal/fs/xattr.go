@@ -4,17 +4,19 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs/acl"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// The namespaces of extended attributes. Access control lists ("system.") are not supported.
+// The namespaces of extended attributes. Of "system.", only the two ACLs exist (acl.go).
 const (
 	userXattrPrefix     = "user."
 	trustedXattrPrefix  = "trusted."
@@ -36,7 +38,7 @@ func validateXattrName(name string) error {
 		if name == prefix || strings.Contains(name, "\x00") {
 			return fmt.Errorf("attribute name %q is not valid: %w", name, syscall.EINVAL)
 		}
-		if strings.HasPrefix(name, prefix) {
+		if strings.HasPrefix(name, prefix) || acl.IsName(name) {
 			return nil
 		}
 	}
@@ -86,7 +88,7 @@ func buildCapabilityRemoval(inode uint64) *wire.Operation {
 	return kvclient.Update(inode, schema.CapabilityKey(), kvclient.SetField(schema.XattrFieldIsRemoved, 1)).WithGuards(kvclient.Exists())
 }
 
-// hasNoXattrs reports whether a read lease shows that inode is alive and has no extended attribute.
+// hasNoXattrs reports whether a read lease shows that inode is alive and has no extended attribute, apart from ACLs.
 func (f *FileSystem) hasNoXattrs(inode uint64) bool {
 	var stat [1]*wire.Value
 	return f.kv.GetLeased(inode, stat[:], schema.StatKey()) && stat[0] != nil && stat[0].GetField(schema.StatFieldXattrCount) == 0
@@ -96,6 +98,13 @@ func (f *FileSystem) hasNoXattrs(inode uint64) bool {
 func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inode uint64, name string) ([]byte, error) {
 	if err := validateXattrName(name); err != nil {
 		return nil, err
+	}
+	if acl.IsName(name) {
+		access, _, err := f.readWithAccess(ctx, inode)
+		if err != nil {
+			return nil, err
+		}
+		return access.getACL(name)
 	}
 	if f.hasNoXattrs(inode) && !strings.HasPrefix(name, userXattrPrefix) {
 		// The kernel asks for security.capability before each chown and truncate. No permission applies to it.
@@ -110,6 +119,9 @@ func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inod
 
 // decodeXattr returns the attribute in value, which may be nil, if the caller may read it.
 func (c Credentials) decodeXattr(access accessRecord, name string, value *wire.Value) ([]byte, error) {
+	if acl.IsName(name) {
+		return access.getACL(name)
+	}
 	if err := c.checkXattrPermission(access, name, MayRead); err != nil {
 		return nil, err
 	}
@@ -130,15 +142,26 @@ func (c Credentials) listVisibleXattrs(rows []*wire.Row) (names []string) {
 
 // ListXattrs returns the names of the extended attributes that the caller may see, in byte order.
 func (f *FileSystem) ListXattrs(ctx context.Context, credentials Credentials, inode uint64) ([]string, error) {
-	if f.hasNoXattrs(inode) {
-		return nil, nil
+	var access [1]*wire.Value
+	if f.hasNoXattrs(inode) && f.kv.GetLeased(inode, access[:], schema.AccessKey()) {
+		return decodeAccess(inode, access[0]).acls.listNames(), nil
 	}
-	var names []string
-	err := f.kv.VisitPrefix(ctx, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
-		names = append(names, credentials.listVisibleXattrs(rows)...)
-		return nil
-	})
-	return names, err
+	return listXattrs(ctx, f.kv.Read, credentials, inode)
+}
+
+func listXattrs(ctx context.Context, read kvclient.ReadFunc, credentials Credentials, inode uint64) (names []string, _ error) {
+	for startKey := schema.XattrPrefix(); ; {
+		results, err := read(ctx, kvclient.ScanKeys(inode, startKey, wire.GetPrefixEnd(schema.XattrPrefix()), MaxXattrCount), kvclient.ReadKey(inode, schema.AccessKey()))
+		if err != nil {
+			return nil, err
+		}
+		if names = append(names, credentials.listVisibleXattrs(results[0].Rows)...); !results[0].IsTruncated {
+			names = append(names, decodeAccess(inode, results[1].Value).acls.listNames()...)
+			slices.Sort(names)
+			return names, nil
+		}
+		startKey = getKeyAfter(results[0].Rows)
+	}
 }
 
 // SetXattr sets an extended attribute. flags may hold XATTR_CREATE and XATTR_REPLACE.
@@ -148,6 +171,9 @@ func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inod
 	}
 	if err := validateXattrLength(len(value)); err != nil {
 		return err
+	}
+	if acl.IsName(name) {
+		return f.setACL(ctx, credentials, inode, name, string(value))
 	}
 	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, stored *wire.Value) error {
 		var countDelta int64
@@ -173,6 +199,9 @@ func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inod
 
 // RemoveXattr removes an extended attribute, or returns ENODATA.
 func (f *FileSystem) RemoveXattr(ctx context.Context, credentials Credentials, inode uint64, name string) error {
+	if acl.IsName(name) {
+		return f.setACL(ctx, credentials, inode, name, "")
+	}
 	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, stored *wire.Value) error {
 		if !isXattrSet(stored) {
 			return newXattrError(inode, name, syscall.ENODATA)

@@ -39,7 +39,7 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 			return err
 		}
 		fillAttributes(&out.Attr, target, attributes)
-		return s.syncPermissions(ctx, &input.InHeader, target)
+		return s.preparePermissionCheck(ctx, &input.InHeader, target, attributes)
 	})
 }
 
@@ -52,7 +52,7 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 		var basic fuse.Attr
 		fillAttributes(&basic, target, attributes)
 		out.Statx = encodeStatx(&basic, attributes)
-		return s.syncPermissions(ctx, &input.InHeader, target)
+		return s.preparePermissionCheck(ctx, &input.InHeader, target, attributes)
 	})
 }
 

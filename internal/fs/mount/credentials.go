@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 // superuserCredentials serve a request for which the kernel's check suffices.
@@ -131,11 +133,11 @@ func (c *requestCaller) confirmCheck(state fs.CheckedState, checkedNodes, locked
 		if checked == nil || checked.Inode != state.Inode || checked.permissions.last.Load() == nil {
 			continue
 		}
-		difference := checked.permissions.last.Load().findDifference(permissions{state.Mode, state.UserID, state.GroupID})
+		difference := checked.permissions.last.Load().findDifference(permissions{state.Mode, state.UserID, state.GroupID, state.ACL})
 		if slices.Contains(lockedDirectories, checked) {
 			difference |= checked.permissions.uncheckedBits.Load()
 		}
-		if difference&(state.ModeMask|userIDDifference|groupIDDifference) == 0 {
+		if difference&(state.ModeMask|aclDifference|userIDDifference|groupIDDifference) == 0 {
 			return nil
 		}
 	}
@@ -146,10 +148,25 @@ func (c *requestCaller) confirmCheck(state fs.CheckedState, checkedNodes, locked
 func getChangeCredentials(header *fuse.InHeader, checkedNodes, lockedDirectories []*node) fs.Credentials {
 	requester := &requestCaller{Caller: header.Caller, trustsKernel: true}
 	credentials := requester.getCredentials()
+	credentials.Umask = getUmask(header)
 	credentials.ConfirmCheck = func(state fs.CheckedState) error {
 		return requester.confirmCheck(state, checkedNodes, lockedDirectories)
 	}
 	return credentials
+}
+
+// getUmask returns the umask in the request that begins with header, or 0 if that creates no inode with a mode.
+func getUmask(header *fuse.InHeader) uint32 {
+	switch fusedev.GetOperationName(header.Opcode) {
+	case "create", "tmpfile":
+		return (*fuse.CreateIn)(unsafe.Pointer(header)).Umask
+	case "mkdir":
+		return (*fuse.MkdirIn)(unsafe.Pointer(header)).Umask
+	case "mknod":
+		return (*fuse.MknodIn)(unsafe.Pointer(header)).Umask
+	default:
+		return 0
+	}
 }
 
 // beginEntryChange returns the credentials for a request that holds the locks of directories, and

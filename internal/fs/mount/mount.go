@@ -73,6 +73,10 @@ func startMount(
 	if err != nil {
 		return nil, err
 	}
+	enforcesACLs, err := config.FileSystem.AreACLsEnabled(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the ACL setting: %w", err)
+	}
 	kernel, err := probeKernel(config.Logger)
 	if err != nil {
 		return nil, err
@@ -96,6 +100,7 @@ func startMount(
 	}
 	caller.RecordMount(connection.GetDevice())
 	server := newServer(config, connection, gate, kernel)
+	server.enforcesACLs = enforcesACLs
 	return startServing(server, server.addSnapshots(wrapHandler(server), snapshotRoot))
 }
 

@@ -52,5 +52,5 @@ func (s *server) openNamespace() {
 // hasCachedPermissions reports whether the kernel has applied the mode and the owner of attributes to entry.
 func hasCachedPermissions(entry *dentry.Node, attributes *fs.Attributes) bool {
 	last := getNode(entry).permissions.last.Load()
-	return last.isCached.Load() && last.permissions == permissions{attributes.Mode, attributes.UserID, attributes.GroupID}
+	return last.isCached.Load() && last.permissions == makePermissions(attributes)
 }

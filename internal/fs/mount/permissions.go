@@ -16,17 +16,26 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
-type permissions struct{ mode, userID, groupID uint32 }
+type permissions struct {
+	mode, userID, groupID uint32
+	acl                   acl.Extension
+}
+
+func makePermissions(attributes *fs.Attributes) permissions {
+	return permissions{attributes.Mode, attributes.UserID, attributes.GroupID, attributes.ACLs.Access}
+}
 
 // The bits of findDifference beyond those of a mode.
 const (
+	aclDifference     = 1 << 29
 	userIDDifference  = 1 << 30
 	groupIDDifference = 1 << 31
 )
 
-// findDifference returns the bits of the mode that differ in other, and a further bit for each ID that does.
+// findDifference returns the bits of the mode that differ in other, and a further bit for each other field that does.
 func (p permissions) findDifference(other permissions) uint32 {
 	difference := p.mode ^ other.mode
 	if p.userID != other.userID {
@@ -34,6 +43,9 @@ func (p permissions) findDifference(other permissions) uint32 {
 	}
 	if p.groupID != other.groupID {
 		difference |= groupIDDifference
+	}
+	if p.acl != other.acl {
+		difference |= aclDifference
 	}
 	return difference
 }
@@ -53,6 +65,8 @@ type permissionState struct {
 	last atomic.Pointer[reportedPermissions]
 	// hasChangedRemotely stays true once a change has come from anything but a chmod or chown of this node.
 	hasChangedRemotely atomic.Bool
+	// hasReportedACL stays true once the group bits of a reported mode have been the mask of an ACL.
+	hasReportedACL atomic.Bool
 	// uncheckedBits holds the differences of those changes since the last request that changed an entry of this directory.
 	uncheckedBits atomic.Uint32
 	// lastOwnerChange is nil unless the kernel may have checked the next SETATTR against the owner before that change.
@@ -62,10 +76,11 @@ type permissionState struct {
 // recordReply must be called before a reply with attributes is sent. isLocalChange
 // marks the reply to a chmod or chown, which the kernel always applies.
 func (p *permissionState) recordReply(attributes *fs.Attributes, isLocalChange bool) {
-	current, last := permissions{attributes.Mode, attributes.UserID, attributes.GroupID}, p.last.Load()
+	current, last := makePermissions(attributes), p.last.Load()
 	if last != nil && last.permissions == current {
 		return
 	}
+	p.hasReportedACL.CompareAndSwap(false, current.acl != "")
 	reported := &reportedPermissions{permissions: current}
 	if last == nil || isLocalChange {
 		reported.isCached.Store(true)
@@ -84,6 +99,14 @@ func (p *permissionState) recordReply(attributes *fs.Attributes, isLocalChange b
 func (p *permissionState) confirmOwner() bool {
 	change, last := p.lastOwnerChange.Load(), p.last.Load()
 	return change != nil && last.userID == change.userID && last.isCached.Load() && !last.isPresumed.Load() && p.lastOwnerChange.CompareAndSwap(change, nil)
+}
+
+// preparePermissionCheck precedes the reply to a GETATTR with attributes.
+func (s *server) preparePermissionCheck(ctx context.Context, header *fuse.InHeader, target *node, attributes *fs.Attributes) error {
+	if err := s.checkUnenforcedACL(header, attributes); err != nil {
+		return err
+	}
+	return s.syncPermissions(ctx, header, target)
 }
 
 // syncPermissions returns once the kernel caches the permissions that were last recorded for target, or later ones.
@@ -112,7 +135,7 @@ func (s *server) syncPermissions(ctx context.Context, header *fuse.InHeader, tar
 func getPermissions(descriptor, flags int) (permissions, error) {
 	var status unix.Statx_t
 	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|flags, unix.STATX_TYPE|unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID, &status)
-	return permissions{uint32(status.Mode), status.Uid, status.Gid}, err
+	return permissions{mode: uint32(status.Mode), userID: status.Uid, groupID: status.Gid}, err
 }
 
 // openCreatedElsewhere opens inode for a CREATE request that has found its name taken, of which the kernel

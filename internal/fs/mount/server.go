@@ -57,6 +57,8 @@ type server struct {
 	gateStarted chan struct{}
 	// allowsSplitCalls is Config.AllowSplitCalls.
 	allowsSplitCalls bool
+	// enforcesACLs reports that the kernel evaluates ACLs. It is set before the first request.
+	enforcesACLs bool
 
 	// ctx is the parent of every request's context, and cancel ends it.
 	ctx        context.Context
@@ -79,6 +81,7 @@ type server struct {
 
 	refusedCallerCount atomic.Uint64
 	failedOwnCallCount atomic.Uint64
+	unenforcedACLCount atomic.Uint64
 }
 
 func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gate, kernel kernelprobe.Behavior) *server {

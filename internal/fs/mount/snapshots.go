@@ -31,7 +31,7 @@ func openSnapshotRoot(ctx context.Context, config Config) (*snapshotdir.Root, er
 // addSnapshots returns the handler that serves the snapshots, and passes the other requests to liveHandler. root may be nil.
 func (s *server) addSnapshots(liveHandler fuse.RawFileSystem, root *snapshotdir.Root) fuse.RawFileSystem {
 	snapshots := snapshotdir.NewServer(snapshotdir.Config{
-		FileSystem: s.fileSystem, Connection: s.connection, Live: liveServer{liveHandler, s}, Root: root,
+		FileSystem: s.fileSystem, Connection: s.connection, Live: liveServer{liveHandler, s}, Root: root, EnforcesACLs: s.enforcesACLs,
 	})
 	s.background.Go(func() { snapshots.RunSweeps(s.ctx) })
 	return snapshots
@@ -64,6 +64,10 @@ func (l liveServer) FindInode(nodeID uint64) uint64 {
 
 func (liveServer) GetCredentials(header *fuse.InHeader, isCheckedByKernel bool) fs.Credentials {
 	return (&requestCaller{Caller: header.Caller, trustsKernel: isCheckedByKernel}).getCredentials()
+}
+
+func (l liveServer) CheckUnenforcedACL(header *fuse.InHeader, attributes *fs.Attributes) error {
+	return l.server.checkUnenforcedACL(header, attributes)
 }
 
 func (liveServer) EncodeAttributes(attributes *fs.Attributes) (basic fuse.Attr, _ fuse.Statx) {

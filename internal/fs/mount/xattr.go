@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
 // getXattrCredentials leaves the namespaces that depend on capabilities and security modules to the kernel.
@@ -27,6 +28,9 @@ func getXattrChangeCredentials(header *fuse.InHeader, name string, target *node)
 }
 
 func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
+	if acl.IsName(name) {
+		return s.getACL(header, name, destination)
+	}
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
 		value, err := s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.Inode, name)
 		if name == capabilityName && len(destination) == 0 && fs.GetErrno(err) != syscall.EIO {
@@ -63,6 +67,9 @@ func (s *server) serveBytes(header *fuse.InHeader, destination []byte, read func
 
 func (s *server) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		if acl.IsName(name) {
+			return s.changeACL(ctx, &input.InHeader, target, name, value)
+		}
 		return s.fileSystem.SetXattr(ctx, getXattrChangeCredentials(&input.InHeader, name, target), target.Inode, name, value, input.Flags)
 	})
 }
@@ -73,6 +80,9 @@ func (s *server) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fuse.ENODATA
 	}
 	return s.serveNode(header, func(ctx context.Context, target *node) error {
+		if acl.IsName(name) {
+			return s.changeACL(ctx, header, target, name, nil)
+		}
 		return s.fileSystem.RemoveXattr(ctx, getXattrChangeCredentials(header, name, target), target.Inode, name)
 	})
 }

@@ -7,13 +7,14 @@
 //
 //	group            key                  value
 //	---------------  -------------------  ------------------------------------------
-//	CounterGroup     i                    the number of inode counters allocated
+//	CounterGroup     a                    exists once ACLs are enabled
+//	                 i                    the number of inode counters allocated
 //	EpochGroup       e *                  the current and the safe reclamation epoch
 //	session shard    h session            heartbeat; exists while the session is live
 //	                 i session inode      index of the session's pins
 //	                 w session owner ...  a call that waits for a record lock while its owner holds one
 //	                 x session *          an ended session whose pins remain
-//	inode            a                    access: type, permissions, owner, parent, device, symlink target
+//	inode            a                    access: type, permissions, owner, parent, device, symlink target or ACLs
 //	                 c ... *              commit records of chunk writes
 //	                 d name               directory entry: inode and type
 //	                 g ... *              garbage records of chunks

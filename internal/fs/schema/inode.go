@@ -29,7 +29,7 @@ func IsInode(group uint64) bool {
 	return wire.FirstMetadataGroup <= group && group < wire.FirstDataGroup
 }
 
-// The fields of the access key. Its data is the target of a symbolic link.
+// The fields of the access key. Its data is the target of a symbolic link, or else the encoding of fs.ACLs.
 const (
 	// AccessFieldType holds the S_IFMT bits of the mode.
 	AccessFieldType = iota

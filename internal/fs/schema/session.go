@@ -4,7 +4,7 @@ import "encoding/binary"
 
 // The system groups of the filesystem.
 const (
-	// CounterGroup holds the inode counter.
+	// CounterGroup holds the inode counter and the ACL setting.
 	CounterGroup uint64 = 16
 	// EpochGroup holds the reclamation epoch.
 	EpochGroup uint64 = 17
@@ -43,6 +43,9 @@ const (
 
 // InodeCounterKey returns the key in CounterGroup from which clients allocate inode numbers.
 func InodeCounterKey() []byte { return []byte{'i'} }
+
+// ACLSettingKey returns the key in CounterGroup that exists once inodes may have ACLs.
+func ACLSettingKey() []byte { return []byte{'a'} }
 
 // EpochKey returns the key in EpochGroup. It is always marked, so the leader of
 // its range advances it.

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
 // maxTransactionWriteCount keeps a transaction below its limit of discontiguous intervals.
@@ -25,6 +26,7 @@ func (d liveDirectory) createEntry(ctx context.Context, target targetName, expec
 		return d.createLargeFile(ctx, target, expected, writeContent)
 	}
 	imported := fs.Import{Attributes: expected.Attributes, Target: expected.target, Xattrs: expected.xattrs, DataByOffset: map[int64][]byte{}}
+	imported.InheritsACL = expected.filter.isOmitted(acl.AccessName)
 	if expected.IsRegular() {
 		if err := writeContent(func(data []byte, offset int64) error {
 			imported.DataByOffset[offset] = bytes.Clone(data)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
 // OpenLocal returns the location of path, which need not exist. It follows a symbolic link. shardIndex is that of Options.
@@ -85,7 +86,24 @@ func (d descriptor) findEntry(_ context.Context, name string) (*entry, error) {
 	if status.Mask&unix.STATX_BTIME != 0 {
 		found.BirthTime = decodeTime(status.Btime)
 	}
+	if found.IsDirectory() && name != "" {
+		return found, found.readACL(d.getChildPath(name))
+	}
 	return found, nil
+}
+
+// readACL sets the access ACL of the local directory e, which permission.go needs.
+func (e *entry) readACL(path string) error {
+	value, err := readSizedValue(func(destination []byte) (int, error) { return unix.Lgetxattr(path, acl.AccessName, destination) })
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
+		return nil
+	} else if err != nil {
+		return &os.PathError{Op: "read the ACL of", Path: e.name, Err: err}
+	}
+	if len(value) > 0 {
+		_, e.ACLs.Access = acl.List(value).Split() // The kernel has validated it.
+	}
+	return nil
 }
 
 // localTree is what the directories below one Location share.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
 const (
@@ -124,8 +125,12 @@ func (m metadata) applyTo(ctx context.Context, destination writableInode) error 
 }
 
 func (m metadata) replaceXattrs(ctx context.Context, destination writableInode, currentMode uint32, currentXattrs map[string]string) error {
-	if currentMode&syscall.S_IWUSR == 0 {
-		if err := destination.setAttributes(ctx, fs.AttributeChanges{Mode: new(currentMode&0o777 | syscall.S_IWUSR)}); err != nil {
+	temporaryMode := currentMode&0o777 | syscall.S_IWUSR
+	if currentXattrs[acl.AccessName] != "" && m.xattrs[acl.AccessName] == "" {
+		temporaryMode &= syscall.S_IRWXU // The removal of an ACL gives its mask to the group.
+	}
+	if temporaryMode != currentMode&0o777 {
+		if err := destination.setAttributes(ctx, fs.AttributeChanges{Mode: &temporaryMode}); err != nil {
 			return fmt.Errorf("permit the change of extended attributes: %w", err)
 		}
 	}
@@ -136,8 +141,9 @@ func (m metadata) replaceXattrs(ctx context.Context, destination writableInode, 
 			}
 		}
 	}
-	for name, value := range m.xattrs {
-		if err := destination.setXattr(ctx, name, value); err != nil {
+	// The names in "user." precede the access ACL, which can take away the write permission that they need.
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(m.xattrs))) {
+		if err := destination.setXattr(ctx, name, m.xattrs[name]); err != nil {
 			// ENOSPC here usually means a limit of one inode, which must not end the whole copy.
 			return fmt.Errorf("set extended attribute %q: %v", name, err) //nolint:errorlint // see above
 		}

@@ -12,19 +12,21 @@ import (
 // otherReaderBits let other users list and search a directory.
 const otherReaderBits = syscall.S_IROTH | syscall.S_IXOTH
 
+func (e *entry) getPublicPermissions() uint32 { return e.ACLs.Access.GetPublicPermissions(e.Mode) }
+
 // computeExcessReaderBits returns the mode bits of t.existing that admit readers whom t.source does not admit.
 func computeExcessReaderBits(t task) uint32 {
 	allowedBits := t.source.Mode
-	if t.existing.GroupID != t.source.GroupID {
-		otherBits := t.source.Mode & syscall.S_IRWXO
-		allowedBits = otherBits<<3 | otherBits
+	if t.existing.GroupID != t.source.GroupID || t.existing.ACLs.Access != t.source.ACLs.Access {
+		publicBits := t.source.getPublicPermissions()
+		allowedBits = publicBits<<3 | publicBits
 	}
 	return t.existing.Mode & (otherReaderBits<<3 | otherReaderBits) &^ allowedBits
 }
 
 // isOwnerAdmitted reports whether the owner of t.existing, who can always change its mode, may read t.source.
 func isOwnerAdmitted(t task) bool {
-	return t.existing.UserID == t.source.UserID || t.existing.UserID == 0 || t.source.Mode&otherReaderBits == otherReaderBits
+	return t.existing.UserID == t.source.UserID || t.existing.UserID == 0 || t.source.getPublicPermissions()&otherReaderBits == otherReaderBits
 }
 
 // restrictDirectory makes the destination private to the owner of the source, if it has readers that the source lacks.

@@ -2,10 +2,13 @@ package treecopy
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
 func getEntry(t *testing.T, location Location, name string) *entry {
@@ -56,4 +59,17 @@ func TestUpdateRefusesADirectoryWhoseOwnerTheSourceDoesNotAdmit(t *testing.T) {
 	entries, err := os.ReadDir(destinationPath)
 	require.NoError(t, err)
 	assert.Empty(t, entries)
+}
+
+func TestUpdateAdmitsNoReaderWhomTheACLOfTheSourceDenies(t *testing.T) {
+	sourcePath, destinationPath := t.TempDir(), t.TempDir()
+	value := acl.Encode(acl.Entry{Tag: acl.TagOwner, Permissions: 7}, acl.Entry{Tag: acl.TagUser, ID: 1000},
+		acl.Entry{Tag: acl.TagOwningGroup, Permissions: 5}, acl.Entry{Tag: acl.TagMask, Permissions: 5}, acl.Entry{Tag: acl.TagOther, Permissions: 5})
+	if err := syscall.Setxattr(sourcePath, acl.AccessName, []byte(value), 0); err != nil {
+		t.Skip("needs ACLs in the temporary directory: ", err)
+	}
+	require.NoError(t, os.Chmod(destinationPath, 0o755))
+	destination := openLocal(t, destinationPath)
+	assertCopy(t, openLocal(t, sourcePath), destination, true)
+	assert.EqualValues(t, 0o700, getEntry(t, destination, ".").Mode&0o777)
 }

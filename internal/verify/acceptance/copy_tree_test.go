@@ -123,7 +123,7 @@ func checkCopyRefusals(t *testing.T, c *cluster, localPath, clusterPath, mounted
 	acl, err := binary.Append(nil, binary.LittleEndian, []uint32{2, 1 | 6<<16, 0, 2 | 6<<16, 1000, 4, 0, 16 | 6<<16, 0, 32, 0})
 	require.NoError(t, err)
 	require.NoError(t, unix.Setxattr(localPath+"/shared", "system.posix_acl_access", acl, 0))
-	assertFailure(t, c.newClientCommand(nil, "cp", "-r", localPath, clusterPath), localPath+`/shared": namespace of attribute "system.posix_acl_access"`)
+	assertFailure(t, c.newClientCommand(nil, "cp", "-r", localPath, clusterPath), localPath+`/shared": the cluster stores no ACL before 'nereid acl enable'`)
 	assert.FileExists(t, mountedPath+"/plain")
 	assert.NoFileExists(t, mountedPath+"/shared")
 	c.runClient("cp", "-r", "--omit-xattr", "system.*", localPath, clusterPath)

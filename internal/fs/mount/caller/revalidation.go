@@ -3,6 +3,7 @@ package caller
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,20 +14,25 @@ const revalidationFunction = "fuse_dentry_revalidate"
 // IsRevalidating reports whether the LOOKUP request of threadID is known to check an entry that the kernel has cached.
 // The request equals a first lookup, so this reads the kernel's stack, which needs CAP_SYS_ADMIN.
 func (i *Inspector) IsRevalidating(threadID uint32) bool {
+	return bytes.Contains(i.readStack(threadID, revalidationFunction, "fuse_lookup"), []byte(revalidationFunction))
+}
+
+// readStack returns the kernel's stack of threadID, which waits for a reply in one of functionNames, or nil.
+func (i *Inspector) readStack(threadID uint32, functionNames ...string) []byte {
 	// A signal can wake the thread for an instant, in which it shows no stack.
 	const maxReadCount = 3
 	for range maxReadCount {
 		if _, err := i.readSystemCall(threadID); err != nil {
-			return false
+			return nil
 		}
 		stack, err := readFile(threadFile{threadID, "stack"})
-		if bytes.Contains(stack, []byte(revalidationFunction)) {
-			return true
-		} else if err != nil || bytes.Contains(stack, []byte("fuse_lookup")) {
-			return false
+		if err != nil {
+			return nil
+		} else if slices.ContainsFunc(functionNames, func(name string) bool { return bytes.Contains(stack, []byte(name)) }) {
+			return stack
 		}
 	}
-	return false
+	return nil
 }
 
 // WatchRevalidation takes a thread for which IsRevalidating has held. The result reports whether that

@@ -3,10 +3,12 @@ package snapshotdir
 import (
 	"context"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
 // getInodeNumber returns st_ino. The mount of one snapshot has its own st_dev, so it
@@ -24,6 +26,14 @@ func (s *Server) encodeAttributes(target *node) (fuse.Attr, fuse.Statx) {
 	return s.live.EncodeAttributes(&attributes)
 }
 
+// getAttributeTimeout is 0 if each permission check must send a GETATTR, for CheckUnenforcedACL.
+func (s *Server) getAttributeTimeout(target *node) time.Duration {
+	if !s.config.EnforcesACLs && target.attributes.ACLs.Access != "" {
+		return 0
+	}
+	return cacheTimeout
+}
+
 // serveConfirmedNode runs a request that the node itself can answer, unless its snapshot has been deleted.
 func (s *Server) serveConfirmedNode(header *fuse.InHeader, handler func(*node)) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, target *node) error {
@@ -34,7 +44,7 @@ func (s *Server) serveConfirmedNode(header *fuse.InHeader, handler func(*node)) 
 			}
 		}
 		handler(target)
-		return nil
+		return s.live.CheckUnenforcedACL(header, target.attributes)
 	})
 }
 
@@ -44,7 +54,7 @@ func (s *Server) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	}
 	return s.serveConfirmedNode(&input.InHeader, func(target *node) {
 		out.Attr, _ = s.encodeAttributes(target)
-		out.SetTimeout(cacheTimeout)
+		out.SetTimeout(s.getAttributeTimeout(target))
 	})
 }
 
@@ -54,7 +64,7 @@ func (s *Server) Statx(cancel <-chan struct{}, input *fuse.StatxIn, out *fuse.St
 	}
 	return s.serveConfirmedNode(&input.InHeader, func(target *node) {
 		_, out.Statx = s.encodeAttributes(target)
-		out.SetTimeout(cacheTimeout)
+		out.SetTimeout(s.getAttributeTimeout(target))
 	})
 }
 
@@ -76,10 +86,16 @@ func (s *Server) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name st
 	}
 	var value []byte
 	status := s.serveNode(header, func(ctx context.Context, target *node) (err error) {
-		if target.isIndex() {
-			return syscall.ENODATA
+		switch {
+		case acl.IsName(name) && !s.config.EnforcesACLs && target.attributes.ACLs == fs.ACLs{}:
+			err = syscall.EOPNOTSUPP
+		case acl.IsName(name):
+			value, err = target.attributes.GetACL(name)
+		case target.isIndex():
+			err = syscall.ENODATA
+		default:
+			value, err = target.snapshot.GetXattr(ctx, fs.Credentials{}, target.attributes.Inode, name)
 		}
-		value, err = target.snapshot.GetXattr(ctx, fs.Credentials{}, target.attributes.Inode, name)
 		return err
 	})
 	return copyValue(destination, value, status)

@@ -115,5 +115,5 @@ func (s *Server) fillEntry(out *fuse.EntryOut, found *node) {
 	found = s.nodes.addReference(found)
 	out.NodeId = found.id
 	out.Attr, _ = s.encodeAttributes(found)
-	out.SetAttrTimeout(cacheTimeout)
+	out.SetAttrTimeout(s.getAttributeTimeout(found))
 }

@@ -23,6 +23,8 @@ type Config struct {
 	Live       LiveServer
 	// Root, if not nil, replaces the live root directory.
 	Root *Root
+	// EnforcesACLs reports that the kernel evaluates ACLs.
+	EnforcesACLs bool
 }
 
 // Root is the root directory of a snapshot.
@@ -42,6 +44,8 @@ type LiveServer interface {
 	FindInode(nodeID uint64) uint64
 	// GetCredentials returns the caller of header, for a check that the kernel has made or not.
 	GetCredentials(header *fuse.InHeader, isCheckedByKernel bool) fs.Credentials
+	// CheckUnenforcedACL fails a GETATTR after which a kernel that ignores ACLs could permit too much.
+	CheckUnenforcedACL(header *fuse.InHeader, attributes *fs.Attributes) error
 	EncodeAttributes(attributes *fs.Attributes) (fuse.Attr, fuse.Statx)
 	// CopyFromSnapshot serves input, whose destination is live, with length bytes of source.
 	CopyFromSnapshot(input *fuse.CopyFileRangeIn, source *fs.SnapshotReader, length int64) (uint32, fuse.Status)
