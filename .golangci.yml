@@ -193,7 +193,7 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
         fs-level-1:
-          files: ["**/internal/fs/schema/**", "**/internal/fs/locktable/**", "!$test"]
+          files: ["**/internal/fs/schema/**", "**/internal/fs/locktable/**", "**/internal/fs/acl/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/content, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/delegation, desc: it is at a higher level }
