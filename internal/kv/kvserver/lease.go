@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -74,36 +73,21 @@ func (r *rangeServer) leaseAfterCommit(ctx context.Context, id *wire.RequestID, 
 	if !slices.ContainsFunc(durations, func(duration time.Duration) bool { return duration > 0 }) {
 		return nil
 	}
-	// Most values are still in the cache of apply. A read of the engine would cost ten times as much.
-	var timestamp int64
-	var conflict *machine.Lock
-	var uncachedPositions []int
-	err := r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) (err error) {
-		timestamp, uncachedPositions = r.GetState().Timestamp, nil
-		for position, read := range request.Reads {
-			value, isCached := r.FindCachedValue(read.Group, read.Key)
-			if isCached && read.Selection == nil {
-				results[indexes[position]] = &wire.ReadResult{Value: value, Timestamp: timestamp, LeaseNanoseconds: int64(durations[position])}
-			} else if durations[position] > 0 {
-				uncachedPositions = append(uncachedPositions, position)
+	timestamp, conflict, err := r.tryReadSnapshot(ctx, snapshotRequest{spans: spans}, func(reader *mvcc.Reader) {
+		builder := resultBuilder{ctx: ctx}
+		for position, index := range indexes {
+			if durations[position] > 0 {
+				results[index] = builder.buildResult(reader, request.Reads[position], spans[position], durations[position])
 			}
 		}
-		conflict, err = r.checkSpans(descriptor, snapshotRequest{spans: spans})
-		return err
 	})
-	if len(uncachedPositions) > 0 && conflict == nil && err == nil {
-		timestamp, conflict, err = r.tryReadSnapshot(ctx, snapshotRequest{spans: spans}, func(reader *mvcc.Reader) {
-			builder := resultBuilder{ctx: ctx}
-			for _, position := range uncachedPositions {
-				results[indexes[position]] = builder.buildResult(reader, request.Reads[position], spans[position], durations[position])
-			}
-		})
-		for _, position := range uncachedPositions {
-			results[indexes[position]].Timestamp = timestamp
-		}
-	}
 	if conflict != nil || err != nil {
 		return nil
+	}
+	for position, index := range indexes {
+		if durations[position] > 0 {
+			results[index].Timestamp = timestamp
+		}
 	}
 	return results
 }

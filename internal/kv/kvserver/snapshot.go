@@ -67,9 +67,15 @@ func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotReque
 		}
 	}
 	defer closeSnapshot()
+	var reader *mvcc.Reader
 	view := func(descriptor *wire.RangeDescriptor) (err error) {
 		closeSnapshot()
 		snapshot, timestamp = r.store.engine.NewSnapshot(), cmp.Or(request.timestamp, r.GetState().Timestamp)
+		if request.timestamp == 0 && !request.acceptsStale {
+			reader = r.GetCache().NewReader(snapshot)
+		} else {
+			reader = mvcc.NewReader(snapshot, request.timestamp)
+		}
 		conflict, err = r.checkSpans(descriptor, request)
 		return err
 	}
@@ -81,7 +87,6 @@ func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotReque
 	if err != nil || conflict != nil {
 		return 0, conflict, err
 	}
-	reader := mvcc.NewReader(snapshot, request.timestamp)
 	read(reader)
 	r.store.requestMetrics.readKeyCount.Add(uint64(reader.GetKeyCount()))
 	return timestamp, nil, reader.Err()

@@ -89,6 +89,7 @@ func (s *Store) runSweeps(ctx context.Context) {
 			isSaturated:         s.payloadServer.GetReceiver().GetPressure().IsSaturated(),
 		}
 		for _, replica := range s.host.ListReplicas() {
+			getRangeServer(replica).GetCache().DropUnused()
 			getRangeServer(replica).removeExpiredRegistrations()
 			if replica.IsLeader() {
 				getRangeServer(replica).startSweep(limits, slots)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -57,8 +58,8 @@ type Machine struct {
 	delegations map[uint64]*wire.LockRow
 	watches     watchSet
 	history     history
-	// cache and outcomes only spare engine lookups during Apply.
-	cache    mvcc.Cache
+	// cache and outcomes only spare engine lookups.
+	cache    atomic.Pointer[mvcc.Cache]
 	outcomes outcomeFilter
 	// logs mirrors the rows of storage.TableLock that are keys of logs.
 	logs map[wire.LogKey]*wire.LockRow
@@ -66,7 +67,9 @@ type Machine struct {
 
 // New returns a machine that is usable after Load.
 func New(engine engine.Reader, references mvcc.ReferenceCounter) *Machine {
-	return &Machine{engine: engine, references: references}
+	m := &Machine{engine: engine, references: references}
+	m.cache.Store(&mvcc.Cache{})
+	return m
 }
 
 // Load rebuilds the machine from encodedState and the engine.
@@ -77,8 +80,9 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 	}
 	m.history.load(m.state)
 	m.dropForeignUsage()
+	m.cache.Store(&mvcc.Cache{})
 	// GarbageTimestamp bounds the IDs of the stored outcomes, until a collection has passed it with Floor.
-	m.cache, m.outcomes = mvcc.Cache{}, outcomeFilter{baseTimestamp: max(m.state.GarbageTimestamp, m.state.Floor)}
+	m.outcomes = outcomeFilter{baseTimestamp: max(m.state.GarbageTimestamp, m.state.Floor)}
 	for lock := range m.ListLocks() {
 		close(lock.released)
 	}
@@ -112,7 +116,7 @@ func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, e
 	m.state.Timestamp = max(m.state.Timestamp+1, command.Timestamp)
 	m.state.TimestampOffset = max(m.state.TimestampOffset, command.TimestampOffset)
 	evaluation := &evaluation{Machine: m, batch: batch, group: command.Group}
-	evaluation.writer = mvcc.NewWriter(batch, &m.cache, m.references, evaluation, m.state.Timestamp)
+	evaluation.writer = mvcc.NewWriter(batch, m.GetCache(), m.references, evaluation, m.state.Timestamp)
 	evaluation.writer.CostLimit, evaluation.writer.TimestampOffset = int64(command.CostLimit), m.state.TimestampOffset
 	for _, evicted := range m.history.countCommand(m.state, command.ProposerId) {
 		evaluation.writer.SetEngineRow(encodeProposerKey(descriptor.FirstGroup, evicted.Id), evicted)

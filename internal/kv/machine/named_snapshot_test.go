@@ -54,7 +54,7 @@ func TestNoDelegationIsGrantedBetweenAcquisitionAndPersistence(t *testing.T) {
 		batch := r.engine.NewIndexedBatch(0)
 		defer batch.Close()
 		e := &evaluation{Machine: r.Machine, batch: batch, group: metadataGroup}
-		e.writer = mvcc.NewWriter(batch, &r.cache, nil, e, r.state.Timestamp)
+		e.writer = mvcc.NewWriter(batch, r.GetCache(), nil, e, r.state.Timestamp)
 		return e.mayGrant(&wire.Delegation{Log: &wire.LogDescriptor{DelegationId: newID(1), AnchorGroup: metadataGroup}})
 	}
 	require.NoError(t, r.acquire(10))

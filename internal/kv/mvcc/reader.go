@@ -40,8 +40,7 @@ type Reader struct {
 	source engine.Reader
 	// timestamp is 0 for the latest versions.
 	timestamp int64
-	// cache is nil except in a Writer.
-	cache *Cache
+	cache     cacheView
 	// buffer is empty except in a Writer.
 	buffer valueBuffer
 	err    error
@@ -74,13 +73,11 @@ func (r *Reader) Get(group uint64, key []byte) *wire.Value {
 		}
 		return nil
 	}
-	if r.cache == nil {
-		return r.readLatest(group, key)
-	}
 	value, isCached := r.cache.findValue(group, key)
 	if !isCached {
-		value = r.readLatest(group, key)
-		r.cache.storeValue(group, key, value)
+		if value = r.readLatest(group, key); r.err == nil {
+			r.cache.recordRead(group, key, value)
+		}
 	}
 	return value
 }
@@ -117,7 +114,7 @@ func (r *Reader) decodeValueWith(unmarshal func(*wire.Value, []byte) error, enco
 
 // scanWithoutCopies is Scan, except that in a Writer each row is valid only until the next.
 func (r *Reader) scanWithoutCopies(span Span) iter.Seq[*wire.Row] {
-	if r.cache == nil {
+	if !r.cache.isWriter {
 		return r.Scan(span)
 	}
 	return r.scanLatest(span, (*wire.Value).UnmarshalVTUnsafe)

@@ -46,7 +46,7 @@ type Writer struct {
 
 // NewWriter returns a writer at timestamp.
 func NewWriter(batch *engine.Batch, cache *Cache, references ReferenceCounter, observer Observer, timestamp int64) *Writer {
-	return &Writer{Reader: Reader{source: batch, cache: cache}, batch: batch, references: references, observer: observer, Timestamp: timestamp}
+	return &Writer{Reader: Reader{source: batch, cache: cacheView{Cache: cache, isWriter: true}}, batch: batch, references: references, observer: observer, Timestamp: timestamp}
 }
 
 // Message is a protobuf message that the engine can store.
@@ -97,7 +97,7 @@ func (w *Writer) writeVersion(group uint64, key []byte, previous, value *wire.Va
 // writeRow stores value as it is, and keeps the work index and the usage in step with it.
 func (w *Writer) writeRow(group uint64, key []byte, previous, value *wire.Value) {
 	w.storeLatestRow(engine.EncodeKey(engine.TableLatest, group, key), value)
-	w.cache.storeValue(group, key, value)
+	w.cache.recordWrite(group, key, value)
 	if value.GetIsMarked() && !previous.GetIsMarked() {
 		w.SetEngineRow(engine.EncodeKey(engine.TableMark, group, key), &wire.Value{}) // An empty message has no bytes.
 	} else if previous.GetIsMarked() && !value.GetIsMarked() {

@@ -1,6 +1,7 @@
 package readlease
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -47,6 +48,7 @@ type shard struct {
 }
 
 type keyState struct {
+	// grants is sorted by clientID.
 	grants []grant
 	// writerCount is the number of writes between BeginWrite and EndWrite.
 	writerCount int
@@ -96,10 +98,10 @@ func (t *Table) Grant(clientID uint64, key Key, expiry time.Duration) bool {
 	case state.writerCount > 0 || t.clock.ReadMonotonic() < state.coolUntil:
 		return false
 	}
-	if index := slices.IndexFunc(state.grants, func(g grant) bool { return g.clientID == clientID }); index >= 0 {
+	if index, isFound := slices.BinarySearchFunc(state.grants, clientID, func(g grant, id uint64) int { return cmp.Compare(g.clientID, id) }); isFound {
 		state.grants[index] = grant{clientID: clientID, expiry: max(expiry, state.grants[index].expiry)}
 	} else {
-		state.grants = append(state.grants, grant{clientID: clientID, expiry: expiry})
+		state.grants = slices.Insert(state.grants, index, grant{clientID: clientID, expiry: expiry})
 	}
 	return true
 }
