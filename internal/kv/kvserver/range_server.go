@@ -32,6 +32,7 @@ type rangeServer struct {
 	reservations reservationTable
 	load         loadMeter
 	maintenance  maintenanceState
+	markScans    markScanState
 	// slowCommandTime is the end of the last proposal that has taken clock.SlowTransferDuration, or nil.
 	slowCommandTime atomic.Pointer[time.Time]
 	// inlineBytes is limited by maxRangeInlineBytes.

@@ -12,7 +12,6 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/kv/machine"
-	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/kv/payloadserver"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
@@ -199,34 +198,4 @@ func (s *Store) ListRanges() []RangeStatus {
 		}
 	}
 	return statuses
-}
-
-// ScanMarks visits the marked keys of the ranges that this node leads, in key
-// order, until visit returns false. The rows may be stale.
-func (s *Store) ScanMarks(ctx context.Context, visit func(*wire.Row) bool) error {
-	if !s.tasks.BeginTask() {
-		return errClosed
-	}
-	defer s.tasks.EndTask()
-	reader := mvcc.NewReader(s.engine, 0)
-	var descriptor *wire.RangeDescriptor
-	isLeader := false
-	for engineKey := range reader.ScanEngine([]byte{byte(engine.TableMark)}, []byte{byte(engine.TableMark) + 1}) {
-		group, key := engine.DecodeKey(engineKey)
-		if descriptor == nil || !descriptor.ContainsGroup(group) {
-			replica := s.host.FindReplica(group)
-			if replica == nil {
-				continue
-			}
-			descriptor, isLeader = replica.GetDescriptor(), replica.IsLeader()
-		}
-		if !isLeader {
-			continue
-		}
-		value := reader.Get(group, key)
-		if ctx.Err() != nil || value.GetIsMarked() && !visit(&wire.Row{Group: group, Key: append([]byte(nil), key...), Value: value}) {
-			break
-		}
-	}
-	return cmp.Or(reader.Err(), ctx.Err())
 }

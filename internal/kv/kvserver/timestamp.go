@@ -81,8 +81,10 @@ func (r *rangeServer) Apply(batch *engine.Batch, descriptor *wire.RangeDescripto
 	return r.Machine.Apply(batch, descriptor, command)
 }
 
-// observeState makes the next command's timestamp offset cover the range's timestamp. It needs the replica's lock.
+// observeState makes the next command's timestamp offset cover the range's timestamp, and the next ScanMarks
+// read the range. It needs the replica's lock.
 func (r *rangeServer) observeState() {
+	r.markScans.changeCount.Add(1)
 	r.store.clock.observeOffset(r.GetState().TimestampOffset)
 	r.store.clock.observeTimestamp(r.GetState().Timestamp)
 	r.applyHistory.RecordApply(r.GetState().Timestamp, r.store.clock.source.ReadMonotonic())
