@@ -121,6 +121,7 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 	if identity := nodeConfig.Credential.GetIdentity(); identity.Role != certificate.RoleNode {
 		return fmt.Errorf("a node cannot run with %v in %s: join with a token of the node role", identity, credentialPath)
 	}
+	relaxMonitorThread()
 	daemon, err := startDaemon(options.daemon)
 	if err != nil {
 		return err
