@@ -2,7 +2,12 @@ package mount_test
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
 	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -98,4 +103,50 @@ func TestRingTruncationToOutdatedCachedSizeTakesEffect(t *testing.T) {
 		*submission = ringSubmission{Opcode: opcodeTruncate, Descriptor: int32(descriptor)}
 	}}))
 	file.requireContent(t, nil)
+}
+
+// readAttributor gives each READ the thread ID threadID, unless that is 0.
+type readAttributor struct {
+	fuse.RawFileSystem
+	threadID atomic.Uint32
+}
+
+func (a *readAttributor) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	input.Pid = cmp.Or(a.threadID.Load(), input.Pid)
+	return a.RawFileSystem.Read(cancel, input, destination)
+}
+
+// The test gives the ring's request the ID of a thread that reads a pipe, through a former descriptor of the file.
+func TestRingReadAtTheFilePositionIsRefusedAfterOrdinaryReads(t *testing.T) {
+	file, attributor, mountPoint := startRemoteFile(t), &readAttributor{}, createMountPoint(t)
+	startMountWith(t, mount.NewAdaptedStart(func(kernel *kernelprobe.Behavior, _ *mount.Config) { kernel.AdvancesRingOffset = false },
+		func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+			attributor.RawFileSystem = handler
+			return attributor
+		}), openFileSystem(t, file.cluster), mountPoint)
+	file.write(t, generateBytes(100), 0)
+	request := asyncRequest{descriptor: openFile(t, mountPoint+"/file", unix.O_RDONLY), data: make([]byte, 10), offset: -1}
+	duplicate, err := unix.FcntlInt(uintptr(request.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(duplicate)
+	for range 2 {
+		require.NoError(t, getError(unix.Read(duplicate, request.data)))
+	}
+	require.Equal(t, -int(unix.EOPNOTSUPP), runIOURing(t, request))
+
+	var pipe [2]int
+	require.NoError(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+	defer unix.Close(pipe[1])
+	require.NoError(t, errors.Join(unix.Dup3(pipe[0], duplicate, unix.O_CLOEXEC), unix.Close(pipe[0])))
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		attributor.threadID.Store(uint32(unix.Gettid()))
+		_, _ = unix.Read(duplicate, make([]byte, len(request.data)))
+	}()
+	waitUntil(t, "the thread reads the pipe", func() bool {
+		call, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/syscall", attributor.threadID.Load()))
+		return bytes.HasPrefix(call, fmt.Appendf(nil, "%d %#x ", unix.SYS_READ, duplicate))
+	})
+	require.Equal(t, -int(unix.EOPNOTSUPP), runIOURing(t, request))
 }

@@ -33,7 +33,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (length int, _ error) {
 	request := s.newRequest(&input.InHeader, handle, input.Offset, len(destination))
 	request.FileFlags = input.Flags
-	read, err := s.transfers.BeginRead(handle.transfers, request)
+	read, err := s.transfers.BeginRead(handle.transfers, request, input.LockOwner)
 	if err != nil {
 		return 0, err
 	}

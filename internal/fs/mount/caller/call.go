@@ -40,6 +40,8 @@ type Request struct {
 	MayAppend bool
 	// DropsData asks for a Call that reads Data again from the caller, if that is possible.
 	DropsData bool
+	// KnownDescriptor, if not nil, is a descriptor of the file in the caller. FindCall does not verify a call on it that equals the request.
+	KnownDescriptor *int32
 }
 
 // Call is a read or write call, or one request of it if the rest is unknown.
@@ -52,6 +54,8 @@ type Call struct {
 	IsAppend, IsIntentKnown bool
 	// IsShortened reports that RLIMIT_FSIZE has reduced Length.
 	IsShortened bool
+	// VerifiedDescriptor is the descriptor of the system call, if FindCall has verified it.
+	VerifiedDescriptor *int32
 
 	threadID uint32
 	isWrite  bool
@@ -125,13 +129,15 @@ func (i *Inspector) inspectCall(request Request, blockedCall systemCall) (Call, 
 	}
 	isAppend := isAppendWith(request, arguments.flags)
 	addsNothing := length == call.Length && isAppend == call.IsAppend && !request.DropsData
-	if call.IsIntentKnown = true; addsNothing && !request.mayFollowOtherCall() {
+	hasKnownDescriptor := request.KnownDescriptor != nil && *request.KnownDescriptor == arguments.descriptor
+	isPresumedSource := !request.mayFollowOtherCall() || hasKnownDescriptor && (arguments.offset == currentPosition || arguments.offset == request.Offset)
+	if call.IsIntentKnown = true; addsNothing && isPresumedSource {
 		return call, nil
 	}
 	if err := i.verifySource(request, arguments, isAppend); err != nil {
 		return call, err
 	}
-	call.IsAppend, call.segments = isAppend, arguments.segments
+	call.IsAppend, call.segments, call.VerifiedDescriptor = isAppend, arguments.segments, new(arguments.descriptor)
 	if request.DropsData {
 		call.firstData = nil
 	}

@@ -21,14 +21,14 @@ type Read struct {
 	split *splitCall
 }
 
-// BeginRead finds the call of request.
-func (s *Service) BeginRead(file *File, request caller.Request) (r Read, err error) {
+// BeginRead finds the call of request. tableID identifies the descriptor table of its caller.
+func (s *Service) BeginRead(file *File, request caller.Request, tableID uint64) (r Read, err error) {
 	r = Read{service: s, file: file, request: request, call: caller.NewSingleCall(request), split: s.resumeSplitCall(file, request)}
 	needsInspection := s.inspector.GetLimits().MayBeReached(request.Length) || !s.config.RingOffsets.isAdvanced(request)
 	if r.split != nil || !needsInspection {
 		return r, nil
 	}
-	if r.call, err = s.inspector.FindCall(request); err != nil {
+	if err := r.findCall(tableID); err != nil {
 		return r, err
 	}
 	return r, s.checkRingOffset(file, request, &r.call)
@@ -66,6 +66,11 @@ func (r *Read) serveAlone(ctx context.Context, destination []byte, copies *buffe
 	}
 	if err != nil {
 		length = 0
+	}
+	if length < len(destination) {
+		if err := r.verifyCall(); err != nil {
+			return 0, err
+		}
 	}
 	if repetitionError := r.service.expectRepetition(r.file, r.request, &r.call, length); repetitionError != nil {
 		return 0, repetitionError

@@ -40,6 +40,12 @@ func (l *repetitionList) addCall(repetitions []caller.Repetition) {
 	l.calls = append(l.calls[max(0, len(l.calls)-maxRepetitionCount):], repetitions)
 }
 
+func (l *repetitionList) isEmpty() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.calls) == 0
+}
+
 // removeCall reports whether request was the repetition of a call.
 func (l *repetitionList) removeCall(request caller.Request) bool {
 	l.mutex.Lock()

@@ -51,6 +51,7 @@ type File struct {
 	transaction transactionState
 	shortReads  shortReadList
 	repetitions repetitionList
+	descriptors descriptorCache
 }
 
 // NewFile returns the state of file, which the kernel has opened on the inode with sizes.
