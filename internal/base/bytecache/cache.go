@@ -128,6 +128,8 @@ func (c *Cache[Key]) Add(key Key, offset int64, data []byte, class Class) bool {
 
 // reserveMemory sets the location of added and returns its memory, or returns nil.
 func (c *Cache[Key]) reserveMemory(added *entry[Key], class Class) *buffer.Buffer {
+	var segmentMemory *buffer.Buffer
+	defer func() { segmentMemory.Release() }()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	length, start := int(added.endOffset-added.offset), position[Key]{added.key, added.offset}
@@ -137,9 +139,15 @@ func (c *Cache[Key]) reserveMemory(added *entry[Key], class Class) *buffer.Buffe
 	if c.history.Remove(start) {
 		class = Hot
 	}
+	if class != SingleUse && !c.openSegments[class].hasRoom(length) {
+		// mmap can wait milliseconds for the page faults of other segments, which must not delay Find.
+		c.mutex.Unlock()
+		segmentMemory = c.memory.allocateMemory()
+		c.mutex.Lock()
+	}
 	open := c.openSegments[class]
-	if open == nil || open.memory == nil || open.filledLength+length > SegmentBytes {
-		open = c.openSegment(class)
+	if !open.hasRoom(length) {
+		open = c.openSegment(class, segmentMemory)
 	}
 	if open == nil {
 		c.history.Add(start, struct{}{})
@@ -149,6 +157,13 @@ func (c *Cache[Key]) reserveMemory(added *entry[Key], class Class) *buffer.Buffe
 	// Whole pages bound the number of entries, which are on the heap.
 	open.filledLength += (length + buffer.Alignment - 1) / buffer.Alignment * buffer.Alignment
 	return open.memory.Slice(added.segmentOffset, length)
+}
+
+// GetStreamedCapacity returns the bytes of class Streamed that fit beside any hot data.
+func (c *Cache[Key]) GetStreamedCapacity() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getStreamedShare()
 }
 
 // Statistics describes a Cache.

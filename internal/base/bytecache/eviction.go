@@ -2,6 +2,8 @@ package bytecache
 
 // The methods in this file require Cache.mutex.
 
+import "github.com/nereidfs/nereid/internal/base/buffer"
+
 const (
 	// streamedShareDivisor gives the part of the cache that hot data leaves to streams.
 	streamedShareDivisor = 4
@@ -15,9 +17,13 @@ func (c *Cache[Key]) getQueueBytes(class Class) int64 {
 	return int64(len(c.queues[class])) * SegmentBytes
 }
 
-// openSegment returns a new segment of class, or nil if there is no room.
-func (c *Cache[Key]) openSegment(class Class) *segment[Key] {
-	if class == SingleUse {
+func (c *Cache[Key]) getStreamedShare() int64 {
+	return min(c.limitBytes/streamedShareDivisor, c.config.MaxStreamedBytes)
+}
+
+// openSegment returns a new segment of class that retains memory, or nil if memory is nil or there is no room.
+func (c *Cache[Key]) openSegment(class Class, memory *buffer.Buffer) *segment[Key] {
+	if memory == nil {
 		return nil
 	}
 	var addedBytes [classCount]int64
@@ -28,10 +34,7 @@ func (c *Cache[Key]) openSegment(class Class) *segment[Key] {
 	if _, hasExcess := c.findExcess(addedBytes); hasExcess {
 		return nil
 	}
-	opened := &segment[Key]{memory: c.memory.allocateMemory()}
-	if opened.memory == nil {
-		return nil
-	}
+	opened := &segment[Key]{memory: memory.Retain()}
 	c.openSegments[class], c.queues[class] = opened, append(c.queues[class], opened)
 	return opened
 }
@@ -39,7 +42,7 @@ func (c *Cache[Key]) openSegment(class Class) *segment[Key] {
 // findExcess returns the queue that must shrink before each queue can grow by its element of addedBytes.
 func (c *Cache[Key]) findExcess(addedBytes [classCount]int64) (class Class, hasExcess bool) {
 	streamedBytes, hotBytes := c.getQueueBytes(Streamed)+addedBytes[Streamed], c.getQueueBytes(Hot)+addedBytes[Hot]
-	if hotBytes > c.limitBytes-min(c.limitBytes/streamedShareDivisor, c.config.MaxStreamedBytes) {
+	if hotBytes > c.limitBytes-c.getStreamedShare() {
 		return Hot, true
 	}
 	return Streamed, streamedBytes > min(c.limitBytes-hotBytes, c.config.MaxStreamedBytes)

@@ -26,6 +26,11 @@ type segment[Key comparable] struct {
 	hitBytes int
 }
 
+// hasRoom accepts nil.
+func (s *segment[Key]) hasRoom(length int) bool {
+	return s != nil && s.memory != nil && s.filledLength+length <= SegmentBytes
+}
+
 // entry is the interval [offset, endOffset) of a stream, at segmentOffset in segment.
 type entry[Key comparable] struct {
 	key               Key
