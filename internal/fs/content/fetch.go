@@ -27,21 +27,25 @@ const (
 type fetchedFile struct {
 	inode       uint64
 	streamClass bytecache.Class
+	// size and credit are set only for a Reader.
+	size   int64
+	credit *fetchCredit
 }
 
 // classifyFile uses the local clock, whose error can only cost fetches or memory.
-func classifyFile(inode uint64, header *wire.Value) fetchedFile {
+func (v *View) classifyFile(header *wire.Value) fetchedFile {
+	file := fetchedFile{inode: v.inode, streamClass: bytecache.Streamed, size: header.GetField(wire.ExtentFieldLength), credit: v.credit}
 	if time.Since(time.Unix(0, header.GetField(schema.StatFieldChangeTime))) < minReferenceAge {
-		return fetchedFile{inode, bytecache.SingleUse}
+		file.streamClass = bytecache.SingleUse
 	}
-	return fetchedFile{inode, bytecache.Streamed}
+	return file
 }
 
 // ReadExtents fills destination with the bytes from offset on, as given by the
 // sorted extents of inode. Bytes outside every extent are zeros. It returns
 // kv.ErrBytesMissing if no replica has some source bytes.
 func (s *Store) ReadExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64) error {
-	return s.readExtents(ctx, fetchedFile{inode, bytecache.Streamed}, extents, destination, offset, nil)
+	return s.readExtents(ctx, fetchedFile{inode: inode, streamClass: bytecache.Streamed}, extents, destination, offset, nil)
 }
 
 func (s *Store) readExtents(ctx context.Context, file fetchedFile, extents []*wire.Extent, destination []byte, offset int64, copies *buffer.DeferredCopies) error {
@@ -97,6 +101,7 @@ func (s *Store) readPiece(ctx context.Context, file fetchedFile, piece *wire.Ext
 	}
 	copies.Copy(destination[cachedLength:], data, 0)
 	s.cache.addConsumedEntry(file, missing, data)
+	s.recordMiss(file, missing)
 	data.Release()
 	return nil
 }

@@ -3,6 +3,8 @@ package content
 import (
 	"context"
 	"fmt"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // Reader reads through one open handle of a file, and prefetches when its
@@ -11,6 +13,7 @@ type Reader struct {
 	store   *Store
 	inode   uint64
 	planner readaheadPlanner
+	credit  fetchCredit
 }
 
 // NewReader returns a Reader for inode.
@@ -23,15 +26,17 @@ func (r *Reader) OpenView(ctx context.Context, offset, length int64) (*View, err
 	if offset < 0 || length < 0 {
 		return nil, fmt.Errorf("read at offset %d, length %d: %w", offset, length, ErrInvalidOffset)
 	}
-	view := &View{store: r.store, inode: r.inode, offset: offset, endOffset: offset + min(length, max(MaxFileSize-offset, 0))}
+	view := &View{store: r.store, inode: r.inode, credit: &r.credit, offset: offset, endOffset: offset + min(length, max(MaxFileSize-offset, 0))}
 	readahead := r.planner.planReadahead(span{view.offset, view.endOffset})
 	snapshot, upcoming, err := view.readSnapshot(ctx, readahead)
 	if err != nil {
 		return nil, err
 	}
 	view.snapshot = snapshot
+	size := snapshot.header.GetField(wire.ExtentFieldLength)
+	r.credit.recordRead(min(view.endOffset, size)-offset, readahead, size)
 	if upcoming != nil {
-		r.store.startReadahead(classifyFile(r.inode, snapshot.header), &r.planner, readahead, upcoming)
+		r.store.startReadahead(view.classifyFile(snapshot.header), &r.planner, readahead, upcoming)
 	}
 	return view, nil
 }

@@ -36,7 +36,7 @@ func (r *SnapshotReader) ReadAt(ctx context.Context, destination []byte, offset 
 		if err != nil {
 			return 0, err
 		}
-		r.store.startReadahead(fetchedFile{r.inode, bytecache.Streamed}, &r.planner, plan, results[0])
+		r.store.startReadahead(fetchedFile{inode: r.inode, streamClass: bytecache.Streamed}, &r.planner, plan, results[0])
 	}
 	return r.ReadWithoutReadahead(ctx, destination, offset)
 }

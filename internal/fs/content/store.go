@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nereidfs/nereid/internal/base/bytecache"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/diskcache"
@@ -81,6 +83,7 @@ type Store struct {
 	checkpointBudget *budget
 	cache            *cache
 	diskCache        *diskcache.Cache
+	neighborFetches  *semaphore.Weighted
 	fetchedBytes     atomic.Int64
 	appends          appendBatcher
 	requiresCode     bool
@@ -108,6 +111,7 @@ func New(config Config) *Store {
 		placer:           newStripePlacer(config.KV, chunks, config.Relocation),
 		appends:          appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
 		inlineBudget:     newBudget(config.KV, inlineBytes),
+		neighborFetches:  semaphore.NewWeighted(maxNeighborFetchCount),
 		fetchBudget:      newBudget(config.KV, fetchBytes),
 		checkpointBudget: newBudget(config.KV, checkpointBytes),
 		cache:            newCache(cmp.Or(config.CacheBytes, defaultCacheBytes), config.MaxReadCacheBytes),

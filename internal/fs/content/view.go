@@ -19,6 +19,7 @@ type View struct {
 	store             *Store
 	inode             uint64
 	offset, endOffset int64
+	credit            *fetchCredit
 
 	mutex sync.Mutex
 	// snapshot may be replaced by a newer one until isDelivered is set, and then only by one with the same bytes.
@@ -136,7 +137,7 @@ func (v *View) ReadDeferred(ctx context.Context, destination []byte, offset int6
 		if offset+length < endOffset {
 			v.prefetchSpan(state, offset+length)
 		}
-		err := v.store.readExtents(ctx, classifyFile(v.inode, state.header), state.extents, destination[:length], offset, copies)
+		err := v.store.readExtents(ctx, v.classifyFile(state.header), state.extents, destination[:length], offset, copies)
 		switch {
 		case errors.Is(err, kvclient.ErrBytesMissing):
 			if err := v.replaceSnapshot(ctx, state, err); err != nil {
@@ -155,7 +156,7 @@ func (v *View) prefetchSpan(state *snapshot, offset int64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	endOffset := min(v.endOffset, GetNextBoundary(offset+maxReadaheadBytes-1, PieceSize))
-	v.prefetchedOffset = v.store.prefetchExtents(classifyFile(v.inode, state.header), state.extents, span{max(offset, v.prefetchedOffset), endOffset}, false)
+	v.prefetchedOffset = v.store.prefetchExtents(v.classifyFile(state.header), state.extents, span{max(offset, v.prefetchedOffset), endOffset}, false)
 }
 
 // markDelivered reports false if state was replaced, and its bytes must be discarded.
