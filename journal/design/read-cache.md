@@ -34,3 +34,18 @@ Reserving 256 MiB of addresses at a time, so that no `mmap` waits for those faul
 Resetting a segment's hits at its turn evicted the hottest one whenever all had been used. They are halved instead.
 
 A node reads and verifies blocks of 64 KiB anyway, so it now caches the whole block of a short read at once. Longer reads are still cached the second time. The gain of this was not timed alone.
+
+## Random reads of a file that fits
+
+Skewed 16 KiB reads of 512 MiB stayed at 1.38 times the release. With four workers on one mount, 15% of the reads missed, and took 85% of the handler's time. They returned 1,001 MB and fetched 156 MB, where twice the returned bytes are allowed.
+
+A miss now spends that allowance on its whole MiB, in the background, if the file fits in the streamed queue. The file is then cached after about 17,000 reads. Single runs of 3 s, at a load average of 45 to 60:
+
+| Version | Reads | Fetched | Reads of over 0.25 ms |
+|---|---|---|---|
+| Before | 61,079 | 156 MB | 9,449 |
+| Now | 41,782 | 584 MB | 3,344 |
+
+The loaded machine showed no gain in reads per second (10,300 and 12,700 before, 10,800 and 10,100 now), because the load of 512 MiB took most of each run. The gain is in the round trips, and in all reads after the load.
+
+The workers also waited 1.5 s of their 12 s for the cache's mutex, under which an `mmap` waited for the page faults of other segments. It now runs outside. The load rose to 185 during that comparison, so its gain alone is unknown.
