@@ -33,7 +33,7 @@ func TestBusyRangesOfOneLeaderAreSeparatedWithoutAFailedCall(t *testing.T) {
 		groups := findGroupsWithOneLeader(cluster)
 		for startTime := time.Now(); cluster.WaitForLeader(groups[0]) == cluster.WaitForLeader(groups[1]); time.Sleep(100 * time.Millisecond) {
 			require.Less(t, time.Since(startTime), time.Minute)
-			for index := range 450 {
+			for index := range 650 {
 				_, err := client.Get(t.Context(), groups[index%2], []byte("key"))
 				require.NoError(t, err)
 			}

@@ -5,7 +5,7 @@ import "slices"
 // Loads are in cores: the estimated CPU time of requests per second.
 const (
 	// minOverload is the load below which a node needs no relief, however idle the others are.
-	minOverload = 0.1
+	minOverload = 0.2
 	// A node is overloaded above overloadRatio times the median.
 	overloadRatio = 1.3
 	// A part is large above largePartShare of the fair load.

@@ -29,8 +29,8 @@ const (
 // Go accounts no CPU time to a goroutine, so that of a request is estimated from its kind and its bytes.
 // Only the ratios of these costs affect the balance. See journal/design/load-placement.md.
 const (
-	readCost      = 30 * time.Microsecond
-	writeCost     = 120 * time.Microsecond
+	readCost      = 40 * time.Microsecond
+	writeCost     = 320 * time.Microsecond
 	readByteCost  = 2 * time.Nanosecond
 	writeByteCost = 10 * time.Nanosecond
 	// followerCostShare is the fraction of the leader's cost of a write that each follower has.
