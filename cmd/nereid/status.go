@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -104,6 +105,8 @@ func printSummary(table io.Writer, status *monitor.Status) {
 		uncounted = fmt.Sprintf(", besides those of %s without a live replica", monitor.FormatCount(rangeCount, "range"))
 	}
 	fmt.Fprintf(table, "Chunks:\t%d degraded, %d unreadable%s\n", status.Chunks.DegradedCount, status.Chunks.UnreadableCount, uncounted)
+	printProgress(table, "Copying", status.Repair.Progress)
+	printProgress(table, "Scrub", status.Scrub)
 	fmt.Fprintf(table, "Space:\t%s used, %s available for files\n", formatBytes(status.FileSpace.UsedBytes), formatBytes(status.FileSpace.AvailableBytes))
 	fmt.Fprintf(table, "Disks:\t%s used, %s available, %s capacity (all replicas)\n",
 		formatBytes(status.UsedBytes), formatBytes(status.AvailableBytes), formatBytes(status.CapacityBytes))
@@ -121,6 +124,20 @@ func printSummary(table io.Writer, status *monitor.Status) {
 	} else {
 		fmt.Fprint(table, "Clients:\tunknown\n")
 	}
+}
+
+// printProgress prints nothing for work that is not running.
+func printProgress(table io.Writer, label string, progress monitor.Progress) {
+	if progress.BytesPerSecond == 0 {
+		return
+	}
+	fmt.Fprintf(table, "%s:\t%s/s", label, formatBytes(progress.BytesPerSecond))
+	if progress.RemainingBytes > 0 {
+		// The limit prevents an overflow at a rate of a few bytes per second.
+		duration := time.Duration(min(math.Ceil(progress.RemainingSeconds), math.MaxInt32)) * time.Second
+		fmt.Fprintf(table, ", %s and about %v remaining", formatBytes(progress.RemainingBytes), duration)
+	}
+	fmt.Fprintln(table)
 }
 
 // formatVersions counts the nodes that run each version, which shows the progress of an upgrade.

@@ -94,6 +94,9 @@ type MemberStatus struct {
 	IsDiskSlow           bool    `json:"is_disk_slow"`
 	ChecksumFailureCount uint64  `json:"checksum_failure_count"`
 	PayloadRepairCount   uint64  `json:"payload_repair_count"`
+	// BackfillBytesPerSecond and Scrub are those of wire.ConditionResponse.
+	BackfillBytesPerSecond float64  `json:"backfill_bytes_per_second,omitempty"`
+	Scrub                  Progress `json:"scrub,omitzero"`
 	// IncompleteReplicaCount counts the replicas that wait for rows which the disk has lost.
 	IncompleteReplicaCount uint32 `json:"incomplete_replica_count"`
 	// These four are those of wire.ConditionResponse.
@@ -289,6 +292,8 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 		HasRefusedWrite:        condition.GetHasRefusedWrite(),
 		ChecksumFailureCount:   condition.GetChecksumFailureCount(),
 		PayloadRepairCount:     condition.GetPayloadRepairCount(),
+		BackfillBytesPerSecond: float64(condition.GetBackfillBytesPerSecond()),
+		Scrub:                  buildScrubProgress(condition.GetScrub()),
 		IsWaitingForPeers:      condition.GetIsWaitingForPeers(),
 		RelayedPeerCount:       condition.GetRelayedPeerCount(),
 		IncompleteReplicaCount: condition.GetIncompleteReplicaCount(),

@@ -35,6 +35,8 @@ type Status struct {
 	// Overloads is empty unless nodes are overloaded, which alone leaves the cluster healthy.
 	Overloads []Overload `json:"overloads"`
 	Repair    Repair     `json:"repair"`
+	// Scrub covers the nodes that are verifying their file bytes.
+	Scrub Progress `json:"scrub,omitzero"`
 	Observation
 }
 
@@ -45,6 +47,8 @@ type Repair struct {
 	CopyCount            int   `json:"copy_count"`
 	// Copies lists the first of them, with repairs before moves.
 	Copies []Copy `json:"copies"`
+	// Progress covers the file bytes of repairs and moves.
+	Progress Progress `json:"progress,omitzero"`
 }
 
 // Copy is a new replica that is catching up.
@@ -94,7 +98,7 @@ func Diagnose(observed Observation) *Status {
 		observed.LostAddresses[index] = QuoteName(address)
 	}
 	status := &Status{Health: Healthy, Overloads: findOverloads(observed.Nodes), Observation: observed}
-	status.Repair = status.describeRepair()
+	status.Repair, status.Scrub = status.describeRepair(), status.sumScrubs()
 	status.Problems = findProblems(status)
 	if len(status.Problems) > 0 {
 		status.Health = status.Problems[0].Severity.getHealth()
@@ -129,7 +133,7 @@ func (s *Status) describeRepair() (repair Repair) {
 			}
 		}
 	}
-	repair.CopyCount = len(repairs) + len(moves)
+	repair.CopyCount, repair.Progress = len(repairs)+len(moves), s.estimateCopyProgress()
 	repair.Copies = slices.Clip(append(repairs, moves...)[:min(repair.CopyCount, maxListedCopyCount)])
 	return repair
 }

@@ -35,9 +35,11 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),
 		Version:                i.config.Version,
 		RepairDelayNanoseconds: int64(i.config.RepairDelay),
+		Scrub:                  i.payloads.GetScrubProgress(),
 		HasDivergedStore:       m.hasDivergedStore.Load(),
 		Usage:                  m.quotas.GetSummary(),
 	}
+	response.BackfillBytesPerSecond = m.store.GetPayloadServer().GetBackfillRate()
 	for _, replica := range m.store.GetHost().ListReplicas() {
 		if replica.LacksRows() {
 			response.IncompleteReplicaCount++

@@ -39,6 +39,7 @@ func (s *Server) runBackfill(ctx context.Context) {
 	var corruptCount uint64
 	// An announcement precedes the commit of its records, so each causes two scans.
 	for wasAnnounced := false; clock.Sleep(ctx, backfillInterval); {
+		s.backfillRate.recordTotal(s.pulledBytes.Load(), time.Now())
 		previousCorruptCount := corruptCount
 		corruptCount, _ = s.store.GetCorruptionCounts()
 		isAnnounced := s.arrivals.dropOverdueParts() || s.needsBackfill.Swap(false) || corruptCount != previousCorruptCount

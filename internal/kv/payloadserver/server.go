@@ -62,6 +62,7 @@ type Server struct {
 	pullCount, pulledBytes, reconstructionCount atomic.Uint64
 	// These count the received bytes of parts, also those that arrive twice or belong to an abandoned write.
 	writerBytes, backfillBytes atomic.Int64
+	backfillRate               rateMeter
 }
 
 var errNotServing = errors.New("node is stopping, or its peers have not yet confirmed its disk")

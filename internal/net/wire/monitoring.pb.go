@@ -66,6 +66,60 @@ func (x *ConditionRequest) GetIncludesRangeSizes() bool {
 	return false
 }
 
+// ScrubProgress describes the current pass of a node's scrub.
+type ScrubProgress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RemainingBytes int64                  `protobuf:"varint,1,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	// bytes_per_second is the mean since the start of the pass.
+	BytesPerSecond float64 `protobuf:"fixed64,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ScrubProgress) Reset() {
+	*x = ScrubProgress{}
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubProgress) ProtoMessage() {}
+
+func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
+func (*ScrubProgress) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ScrubProgress) GetRemainingBytes() int64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *ScrubProgress) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 type ConditionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// sees_majority is false on a node that reaches at most half of the nodes that have not left.
@@ -107,6 +161,10 @@ type ConditionResponse struct {
 	RangeIdsWithoutSpace []uint64 `protobuf:"fixed64,50,rep,packed,name=range_ids_without_space,json=rangeIdsWithoutSpace,proto3" json:"range_ids_without_space,omitempty"`
 	// has_diverged_store says that the node keeps a retired store which may hold committed writes that the cluster lacks.
 	HasDivergedStore bool `protobuf:"varint,61,opt,name=has_diverged_store,json=hasDivergedStore,proto3" json:"has_diverged_store,omitempty"`
+	// backfill_bytes_per_second is the recent rate at which the node stores file bytes for repairs and moves.
+	BackfillBytesPerSecond int64 `protobuf:"varint,70,opt,name=backfill_bytes_per_second,json=backfillBytesPerSecond,proto3" json:"backfill_bytes_per_second,omitempty"`
+	// scrub is set while the node verifies its file bytes.
+	Scrub *ScrubProgress `protobuf:"bytes,71,opt,name=scrub,proto3" json:"scrub,omitempty"`
 	// snapshot_catalog is set on the node that leads its range, once it exists.
 	SnapshotCatalog *SnapshotCatalog `protobuf:"bytes,80,opt,name=snapshot_catalog,json=snapshotCatalog,proto3" json:"snapshot_catalog,omitempty"`
 	// usage is set on the node that leads the range of the quotas, once every metadata range has reported.
@@ -117,7 +175,7 @@ type ConditionResponse struct {
 
 func (x *ConditionResponse) Reset() {
 	*x = ConditionResponse{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[1]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -129,7 +187,7 @@ func (x *ConditionResponse) String() string {
 func (*ConditionResponse) ProtoMessage() {}
 
 func (x *ConditionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[1]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -142,7 +200,7 @@ func (x *ConditionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionResponse.ProtoReflect.Descriptor instead.
 func (*ConditionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{1}
+	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ConditionResponse) GetSeesMajority() bool {
@@ -299,6 +357,20 @@ func (x *ConditionResponse) GetHasDivergedStore() bool {
 	return false
 }
 
+func (x *ConditionResponse) GetBackfillBytesPerSecond() int64 {
+	if x != nil {
+		return x.BackfillBytesPerSecond
+	}
+	return 0
+}
+
+func (x *ConditionResponse) GetScrub() *ScrubProgress {
+	if x != nil {
+		return x.Scrub
+	}
+	return nil
+}
+
 func (x *ConditionResponse) GetSnapshotCatalog() *SnapshotCatalog {
 	if x != nil {
 		return x.SnapshotCatalog
@@ -323,7 +395,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[2]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +407,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[2]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +420,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{2}
+	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ActivityRequest) GetDurationNanoseconds() int64 {
@@ -374,7 +446,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[3]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +458,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[3]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +471,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ActivityResponse) GetDurationNanoseconds() int64 {
@@ -456,7 +528,7 @@ type ActivityResponse_Operation struct {
 
 func (x *ActivityResponse_Operation) Reset() {
 	*x = ActivityResponse_Operation{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[6]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +540,7 @@ func (x *ActivityResponse_Operation) String() string {
 func (*ActivityResponse_Operation) ProtoMessage() {}
 
 func (x *ActivityResponse_Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[6]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +553,7 @@ func (x *ActivityResponse_Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_Operation.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_Operation) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *ActivityResponse_Operation) GetName() string {
@@ -517,7 +589,7 @@ type ActivityResponse_Range struct {
 
 func (x *ActivityResponse_Range) Reset() {
 	*x = ActivityResponse_Range{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[7]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +601,7 @@ func (x *ActivityResponse_Range) String() string {
 func (*ActivityResponse_Range) ProtoMessage() {}
 
 func (x *ActivityResponse_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[7]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +614,7 @@ func (x *ActivityResponse_Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_Range.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_Range) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{3, 1}
+	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *ActivityResponse_Range) GetRangeId() uint64 {
@@ -588,7 +660,7 @@ type ActivityResponse_Client struct {
 
 func (x *ActivityResponse_Client) Reset() {
 	*x = ActivityResponse_Client{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[8]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +672,7 @@ func (x *ActivityResponse_Client) String() string {
 func (*ActivityResponse_Client) ProtoMessage() {}
 
 func (x *ActivityResponse_Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[8]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +685,7 @@ func (x *ActivityResponse_Client) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_Client.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_Client) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{3, 2}
+	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{4, 2}
 }
 
 func (x *ActivityResponse_Client) GetName() string {
@@ -657,7 +729,10 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a&internal/net/wire/named_snapshot.proto\x1a\x1finternal/net/wire/payload.proto\x1a\x1dinternal/net/wire/usage.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\x82\v\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"b\n" +
+	"\rScrubProgress\x12'\n" +
+	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\"\xef\v\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -682,7 +757,9 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x11has_refused_write\x18- \x01(\bR\x0fhasRefusedWrite\x12,\n" +
 	"\x12has_damaged_chunks\x18. \x01(\bR\x10hasDamagedChunks\x125\n" +
 	"\x17range_ids_without_space\x182 \x03(\x06R\x14rangeIdsWithoutSpace\x12,\n" +
-	"\x12has_diverged_store\x18= \x01(\bR\x10hasDivergedStore\x12G\n" +
+	"\x12has_diverged_store\x18= \x01(\bR\x10hasDivergedStore\x129\n" +
+	"\x19backfill_bytes_per_second\x18F \x01(\x03R\x16backfillBytesPerSecond\x120\n" +
+	"\x05scrub\x18G \x01(\v2\x1a.nereid.wire.ScrubProgressR\x05scrub\x12G\n" +
 	"\x10snapshot_catalog\x18P \x01(\v2\x1c.nereid.wire.SnapshotCatalogR\x0fsnapshotCatalog\x12/\n" +
 	"\x05usage\x18Z \x01(\v2\x19.nereid.wire.UsageSummaryR\x05usage\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
@@ -734,35 +811,37 @@ func file_internal_net_wire_monitoring_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_monitoring_proto_rawDescData
 }
 
-var file_internal_net_wire_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_net_wire_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_monitoring_proto_goTypes = []any{
 	(*ConditionRequest)(nil),           // 0: nereid.wire.ConditionRequest
-	(*ConditionResponse)(nil),          // 1: nereid.wire.ConditionResponse
-	(*ActivityRequest)(nil),            // 2: nereid.wire.ActivityRequest
-	(*ActivityResponse)(nil),           // 3: nereid.wire.ActivityResponse
-	nil,                                // 4: nereid.wire.ConditionResponse.RangeSizeBytesEntry
-	nil,                                // 5: nereid.wire.ConditionResponse.BacklogsEntry
-	(*ActivityResponse_Operation)(nil), // 6: nereid.wire.ActivityResponse.Operation
-	(*ActivityResponse_Range)(nil),     // 7: nereid.wire.ActivityResponse.Range
-	(*ActivityResponse_Client)(nil),    // 8: nereid.wire.ActivityResponse.Client
-	(*SnapshotCatalog)(nil),            // 9: nereid.wire.SnapshotCatalog
-	(*UsageSummary)(nil),               // 10: nereid.wire.UsageSummary
-	(*PayloadBacklog)(nil),             // 11: nereid.wire.PayloadBacklog
+	(*ScrubProgress)(nil),              // 1: nereid.wire.ScrubProgress
+	(*ConditionResponse)(nil),          // 2: nereid.wire.ConditionResponse
+	(*ActivityRequest)(nil),            // 3: nereid.wire.ActivityRequest
+	(*ActivityResponse)(nil),           // 4: nereid.wire.ActivityResponse
+	nil,                                // 5: nereid.wire.ConditionResponse.RangeSizeBytesEntry
+	nil,                                // 6: nereid.wire.ConditionResponse.BacklogsEntry
+	(*ActivityResponse_Operation)(nil), // 7: nereid.wire.ActivityResponse.Operation
+	(*ActivityResponse_Range)(nil),     // 8: nereid.wire.ActivityResponse.Range
+	(*ActivityResponse_Client)(nil),    // 9: nereid.wire.ActivityResponse.Client
+	(*SnapshotCatalog)(nil),            // 10: nereid.wire.SnapshotCatalog
+	(*UsageSummary)(nil),               // 11: nereid.wire.UsageSummary
+	(*PayloadBacklog)(nil),             // 12: nereid.wire.PayloadBacklog
 }
 var file_internal_net_wire_monitoring_proto_depIdxs = []int32{
-	4,  // 0: nereid.wire.ConditionResponse.range_size_bytes:type_name -> nereid.wire.ConditionResponse.RangeSizeBytesEntry
-	5,  // 1: nereid.wire.ConditionResponse.backlogs:type_name -> nereid.wire.ConditionResponse.BacklogsEntry
-	9,  // 2: nereid.wire.ConditionResponse.snapshot_catalog:type_name -> nereid.wire.SnapshotCatalog
-	10, // 3: nereid.wire.ConditionResponse.usage:type_name -> nereid.wire.UsageSummary
-	6,  // 4: nereid.wire.ActivityResponse.operations:type_name -> nereid.wire.ActivityResponse.Operation
-	7,  // 5: nereid.wire.ActivityResponse.ranges:type_name -> nereid.wire.ActivityResponse.Range
-	8,  // 6: nereid.wire.ActivityResponse.clients:type_name -> nereid.wire.ActivityResponse.Client
-	11, // 7: nereid.wire.ConditionResponse.BacklogsEntry.value:type_name -> nereid.wire.PayloadBacklog
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 0: nereid.wire.ConditionResponse.range_size_bytes:type_name -> nereid.wire.ConditionResponse.RangeSizeBytesEntry
+	6,  // 1: nereid.wire.ConditionResponse.backlogs:type_name -> nereid.wire.ConditionResponse.BacklogsEntry
+	1,  // 2: nereid.wire.ConditionResponse.scrub:type_name -> nereid.wire.ScrubProgress
+	10, // 3: nereid.wire.ConditionResponse.snapshot_catalog:type_name -> nereid.wire.SnapshotCatalog
+	11, // 4: nereid.wire.ConditionResponse.usage:type_name -> nereid.wire.UsageSummary
+	7,  // 5: nereid.wire.ActivityResponse.operations:type_name -> nereid.wire.ActivityResponse.Operation
+	8,  // 6: nereid.wire.ActivityResponse.ranges:type_name -> nereid.wire.ActivityResponse.Range
+	9,  // 7: nereid.wire.ActivityResponse.clients:type_name -> nereid.wire.ActivityResponse.Client
+	12, // 8: nereid.wire.ConditionResponse.BacklogsEntry.value:type_name -> nereid.wire.PayloadBacklog
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_monitoring_proto_init() }
@@ -773,14 +852,14 @@ func file_internal_net_wire_monitoring_proto_init() {
 	file_internal_net_wire_named_snapshot_proto_init()
 	file_internal_net_wire_payload_proto_init()
 	file_internal_net_wire_usage_proto_init()
-	file_internal_net_wire_monitoring_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_net_wire_monitoring_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_monitoring_proto_rawDesc), len(file_internal_net_wire_monitoring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

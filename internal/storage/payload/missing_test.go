@@ -69,7 +69,7 @@ func TestScrubRecordsCorruptPayloadsAsMissingUntilTheirRepair(t *testing.T) {
 		result, err := f.scrubPayloads(t.Context())
 		require.NoError(t, errors.Join(err, f.engine.Sync()))
 		require.Equal(t, scrubResult{payloadCount: len(payloads), corruptCount: len(corrupt)}, result)
-		require.GreaterOrEqual(t, time.Since(startTime), time.Duration(len(payloads))*minScrubCost*time.Second/scrubBytesPerSecond)
+		require.GreaterOrEqual(t, time.Since(startTime), time.Duration(len(payloads))*(minScrubCost*time.Second/idleScrubBytesPerSecond))
 
 		f.crashStore(vfs.CrashCloneCfg{})
 		require.Equal(t, len(corrupt), f.countRecords(kindMissing))

@@ -1,9 +1,11 @@
 package payload
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -12,10 +14,14 @@ import (
 )
 
 const (
-	// scrubBytesPerSecond verifies 75 TB in 27 days.
+	// scrubBytesPerSecond applies while the drive has other work, and verifies 75 TB in 27 days.
 	scrubBytesPerSecond = 32 << 20
+	// idleScrubBytesPerSecond applies otherwise. The scrub also leaves the drive idle for half of the time.
+	idleScrubBytesPerSecond = 1 << 30
 	// minScrubCost charges a small payload for its disk access.
 	minScrubCost = 256 << 10
+	// A drive counts as busy for busyDriveDuration after another operation.
+	busyDriveDuration = 200 * time.Millisecond
 	// firstScrubDelay leaves a restarted node's disk to catch-up.
 	firstScrubDelay = time.Hour
 	scrubBatchSize  = 256
@@ -26,12 +32,24 @@ type scrubResult struct {
 	payloadCount, corruptCount int
 }
 
+// scrubPass is the state of one pass over the payloads.
+type scrubPass struct {
+	store *Store
+	scrubResult
+	startTime, busyEndTime    time.Time
+	totalBytes, verifiedBytes int64
+}
+
 // RunScrub verifies the engine's tables and every payload once per interval, at a
 // limited rate, and records the corrupt payloads as missing. It returns when ctx ends, which
 // must precede Store.Close.
 func (s *Store) RunScrub(ctx context.Context, interval time.Duration) {
+	paceTable := func(tableBytes int64) error {
+		clock.Sleep(ctx, computeScrubDelay(tableBytes, scrubBytesPerSecond))
+		return ctx.Err()
+	}
 	for delay := min(interval, firstScrubDelay); clock.Sleep(ctx, delay); delay = interval {
-		if err := s.engine.VerifyTables(func(tableBytes int64) error { return paceScrub(ctx, tableBytes) }); err != nil && ctx.Err() == nil {
+		if err := s.engine.VerifyTables(paceTable); err != nil && ctx.Err() == nil {
 			s.config.Logger.Error("scrub of the tables failed", "error", err)
 		}
 		result, err := s.scrubPayloads(ctx)
@@ -43,32 +61,59 @@ func (s *Store) RunScrub(ctx context.Context, interval time.Duration) {
 	}
 }
 
-// paceScrub waits for the time that the rate limit allots to length bytes.
-func paceScrub(ctx context.Context, length int64) error {
-	clock.Sleep(ctx, time.Duration(max(length, minScrubCost))*time.Second/scrubBytesPerSecond)
-	return ctx.Err()
+// GetScrubProgress returns nil unless the payloads are being verified.
+func (s *Store) GetScrubProgress() *wire.ScrubProgress { return s.scrubProgress.Load() }
+
+func computeScrubDelay(length, bytesPerSecond int64) time.Duration {
+	return time.Duration(max(length, minScrubCost)) * time.Second / time.Duration(bytesPerSecond)
 }
 
-// scrubPayloads starts at a random ID and wraps around, so that restarts which
-// interrupt every pass neglect no payload.
-func (s *Store) scrubPayloads(ctx context.Context) (result scrubResult, err error) {
-	var firstID wire.PayloadID
-	rand.Read(firstID[:])
-	all, firstKey := engine.GetPrefixSpan(encodeNumericKey(kindLocation)), encodeLocationKey(firstID)
-	for _, bounds := range []engine.Span{{Start: firstKey, End: all.End}, {Start: all.Start, End: firstKey}} {
-		err := s.visitLocations(bounds, func(locations []*wire.PayloadLocation) error {
-			for _, location := range locations {
-				if err := s.scrubPayload(ctx, location.Reference, &result); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return result, err
+// scrubPayloads reads in the order of the segments and their offsets. It starts at a random
+// segment and wraps around, so that restarts which interrupt every pass neglect no payload.
+func (s *Store) scrubPayloads(ctx context.Context) (scrubResult, error) {
+	defer s.scrubProgress.Store(nil)
+	pass := scrubPass{store: s, startTime: time.Now(), totalBytes: s.allocator.getUsedBytes()}
+	segmentIDs := s.allocator.listSegmentIDs()
+	firstIndex := rand.IntN(max(len(segmentIDs), 1))
+	err := pass.scrubSegments(ctx, slices.Concat(segmentIDs[firstIndex:], segmentIDs[:firstIndex]))
+	return pass.scrubResult, err
+}
+
+// scrubSegments reads the segments with extents of disk format 2 last, and in the order of the payload IDs, which those extent records lack.
+func (p *scrubPass) scrubSegments(ctx context.Context, segmentIDs []uint64) error {
+	hasFormat2Extent := map[uint64]bool{}
+	for _, segmentID := range segmentIDs {
+		var records []extentRecord
+		if err := scanExtents(p.store.engine, segmentID, func(record extentRecord) { records = append(records, record) }); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(records, func(record extentRecord) bool { return record.id == wire.PayloadID{} }) {
+			hasFormat2Extent[segmentID] = true
+		} else if err := p.scrubExtents(ctx, records); err != nil {
+			return err
 		}
 	}
-	return result, nil
+	if len(hasFormat2Extent) == 0 {
+		return nil
+	}
+	return p.store.visitLocations(engine.GetPrefixSpan(encodeNumericKey(kindLocation)), func(locations []*wire.PayloadLocation) error {
+		var records []extentRecord
+		for _, location := range locations {
+			if hasFormat2Extent[location.SegmentId] {
+				records = append(records, extentRecord{extent: getExtent(location), id: location.Reference.GetID()})
+			}
+		}
+		return cmp.Or(p.scrubExtents(ctx, records), ctx.Err())
+	})
+}
+
+func (p *scrubPass) scrubExtents(ctx context.Context, records []extentRecord) error {
+	for _, record := range records {
+		if err := p.scrubExtent(ctx, record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // visitLocations passes the location records within bounds to visit, in batches, and holds no iterator meanwhile.
@@ -85,20 +130,39 @@ func (s *Store) visitLocations(bounds engine.Span, visit func([]*wire.PayloadLoc
 	}
 }
 
-func (s *Store) scrubPayload(ctx context.Context, reference *wire.PayloadReference, result *scrubResult) error {
-	if err := paceScrub(ctx, int64(reference.Length)); err != nil {
+// scrubExtent ignores a payload that was freed meanwhile.
+func (p *scrubPass) scrubExtent(ctx context.Context, record extentRecord) error {
+	location, err := readLocation(p.store.engine, record.id)
+	if location == nil {
 		return err
 	}
-	result.payloadCount++
-	data, err := s.Read(ctx, reference, 0, int(reference.Length))
+	p.payloadCount++
+	readStartTime := time.Now()
+	data, err := p.store.Read(ctx, location.Reference, 0, int(location.Reference.Length))
 	data.Release()
-	if errors.Is(err, ErrNotFound) {
-		return nil // It was freed meanwhile.
-	}
-	if !errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) {
+		p.corruptCount++
+	} else if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
+	p.yieldDrive(ctx, record.length, time.Since(readStartTime))
+	p.verifiedBytes += record.length
+	p.store.scrubProgress.Store(&wire.ScrubProgress{
+		RemainingBytes: max(p.totalBytes-p.verifiedBytes, 0), BytesPerSecond: float64(p.verifiedBytes) / max(time.Since(p.startTime), time.Millisecond).Seconds(),
+	})
+	return ctx.Err()
+}
 
-	result.corruptCount++
-	return nil
+// yieldDrive pauses after a read of length bytes. The operations that begin during the pause are those of others.
+func (p *scrubPass) yieldDrive(ctx context.Context, length int64, readDuration time.Duration) {
+	bytesPerSecond := int64(idleScrubBytesPerSecond)
+	if time.Now().Before(p.busyEndTime) {
+		bytesPerSecond = scrubBytesPerSecond
+	}
+	operations := &p.store.files.operations
+	startCount := operations.begunCount.Load()
+	clock.Sleep(ctx, max(computeScrubDelay(length, bytesPerSecond), readDuration))
+	if operations.begunCount.Load() != startCount {
+		p.busyEndTime = time.Now().Add(busyDriveDuration)
+	}
 }

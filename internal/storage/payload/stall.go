@@ -3,6 +3,7 @@ package payload
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,12 +12,15 @@ const stallTimeout = 10 * time.Second
 
 // operationTracker records the operations that wait for the drive. The zero value is empty.
 type operationTracker struct {
+	begunCount atomic.Uint64
+
 	mutex sync.Mutex
 	// startTimes holds a time.Time for each, the oldest first.
 	startTimes list.List
 }
 
 func (t *operationTracker) beginOperation() *list.Element {
+	t.begunCount.Add(1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.startTimes.PushBack(time.Now())

@@ -72,6 +72,8 @@ type Store struct {
 	writingBytes atomic.Int64
 	// refusalTime is that of the last ErrNoSpace, or nil.
 	refusalTime atomic.Pointer[time.Time]
+	// scrubProgress is nil between the passes of the scrub.
+	scrubProgress atomic.Pointer[wire.ScrubProgress]
 	// lastSequenceNumber is that of the newest candidate record.
 	lastSequenceNumber atomic.Uint64
 
