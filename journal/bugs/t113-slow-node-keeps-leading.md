@@ -76,4 +76,6 @@ Two defects followed from those changes. `TestRequestsQueuedOnASlowLinkFollowThe
 | A probe is excused if the node's sockets transferred 4 MiB/s during that probe. | `TestQueueingDoesNotMakeALinkSlow` passes again. Neither earlier load nor queued responses count, which were the defects of the first exemption. But a latency of 0.2 s went undetected in 298 of 300 runs: 32 writers of 16 KiB reach that throughput. |
 | On a busy link, the round trip of the heartbeats replaces that of the probe. | That latency is detected again. Heartbeats bypass the queue, but not the latency. |
 
+With all four, the writes took 4.0 s in each of 2,000 runs. Seven real nodes with one link at 8 Mbit/s gave no error in two fault periods, and a longest call of 6.4 s.
+
 **What remains.** By reasoning, a link that is slow in one direction only is not detected while the other direction carries 4 MiB/s and heartbeats pass. A healthy link behind a shared FIFO queue of over 0.3 s delays heartbeats too, and counts as slow.
