@@ -48,11 +48,19 @@ func (r *rangeServer) grantLeases(request *wire.ReadRequest) []time.Duration {
 		key := readlease.Key{Group: read.Group, Key: string(read.Key), IsPrefix: read.GetKeyHashScan() != nil}
 		if subscribe := read.GetSubscribe(); subscribe != nil {
 			durations[index] = r.addSubscriber(request, key, subscribe, duration)
-		} else if duration > 0 && read.GetScan() == nil && isLeasable(read.Group) && r.store.leases.Grant(request.LeaseClientId, key, expiry) {
+		} else if duration > 0 && read.GetScan() == nil && isLeasable(read.Group) && r.grantLease(request.LeaseClientId, key, read.GetExtentScan(), expiry) {
 			durations[index] = duration
 		}
 	}
 	return durations
+}
+
+// grantLease reports whether clientID has got a lease for a read of key. scan may be nil.
+func (r *rangeServer) grantLease(clientID uint64, key readlease.Key, scan *wire.ExtentScan, expiry time.Duration) bool {
+	if scan.GetLeasesSpan() {
+		return r.store.leases.GrantSpan(clientID, readlease.Span{Key: key, Offset: scan.Offset, EndOffset: scan.EndOffset}, expiry)
+	}
+	return r.store.leases.Grant(clientID, key, expiry)
 }
 
 // leaseAfterCommit answers the reads that accompany the committed request id, which spares
@@ -121,6 +129,9 @@ func listWrittenKeys(command *wire.Command) (keys []readlease.Key, writerID uint
 // It prefers the start of the map, so that the window of most files is the whole file.
 func readWindow(reader *mvcc.Reader, read *wire.Read, header *wire.Value) *wire.ExtentWindow {
 	scan, length := read.GetExtentScan(), header.GetField(wire.ExtentFieldLength)
+	if scan.LeasesSpan {
+		return nil
+	}
 	for _, offset := range slices.Compact([]int64{0, scan.Offset}) {
 		window, inlineBytes := &wire.ExtentWindow{Offset: offset, EndOffset: math.MaxInt64}, 0
 		for extent := range reader.ScanExtents(read.Group, read.Key, offset, length) {

@@ -69,6 +69,10 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*m
 		defer r.store.leases.EndWrite(keys)
 		recall := slowlog.BeginStep()
 		err := r.store.leases.BeginWrite(ctx, writerID, keys)
+		if spans := listWrittenSpans(command); err == nil && len(spans) > 0 {
+			defer r.store.leases.EndSpanWrite(spans)
+			err = r.store.leases.BeginSpanWrite(ctx, spans)
+		}
 		recall.End(ctx, "recall read leases")
 		if err != nil {
 			return nil, err

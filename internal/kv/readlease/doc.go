@@ -6,6 +6,8 @@
 // precedes the snapshot or finds the grant. The writer then waits until the
 // client has acknowledged the recall, or the grant has expired.
 //
+// A span lease covers one interval of an extent map, whose other parts can be written meanwhile (span.go).
+//
 // The table is not replicated. A grant ends no later than the lease of the
 // range's leader, so a new leader has nothing to recall.
 //

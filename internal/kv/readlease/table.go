@@ -41,6 +41,7 @@ type Table struct {
 type shard struct {
 	mutex sync.Mutex
 	keys  map[Key]*keyState
+	spans map[Key]*spanState
 	// subscribers holds the subscribers of each key by client ID.
 	subscribers map[Key]map[uint64]*subscriber
 	// overdueTimes holds the changes for which a writer waits, each with the time from which it is overdue.
@@ -71,6 +72,7 @@ func NewTable(source clock.Clock) *Table {
 	t := &Table{clock: source, seed: maphash.MakeSeed(), holders: map[uint64]*holder{}}
 	for index := range t.shards {
 		t.shards[index].keys = map[Key]*keyState{}
+		t.shards[index].spans = map[Key]*spanState{}
 		t.shards[index].subscribers = map[Key]map[uint64]*subscriber{}
 		t.shards[index].overdueTimes = map[Key]map[*wire.Change]time.Duration{}
 	}
@@ -117,9 +119,13 @@ func (t *Table) BeginWrite(ctx context.Context, writerID uint64, keys []Key) err
 	for _, key := range keys {
 		recalled = t.recallKey(writerID, key, now, recalled)
 	}
+	return t.waitForRecalls(ctx, recalled)
+}
+
+func (t *Table) waitForRecalls(ctx context.Context, recalled []grant) error {
 	for _, g := range recalled {
 		// Timers need not follow the injected clock, so the expiry is checked on that clock.
-		for ; !g.isOver(now); now = t.clock.ReadMonotonic() {
+		for now := t.clock.ReadMonotonic(); !g.isOver(now); now = t.clock.ReadMonotonic() {
 			select {
 			case <-g.recall.acknowledged:
 			case <-time.After(g.expiry - now):
@@ -188,6 +194,9 @@ func (t *Table) DropExpired() {
 			if state.dropFinishedGrants(now); state.isUnused(now) {
 				delete(s.keys, key)
 			}
+		}
+		for key := range s.spans {
+			s.dropFinishedSpans(key, now)
 		}
 		s.dropExpiredSubscribers(now)
 		s.mutex.Unlock()

@@ -1471,6 +1471,9 @@ type ExtentScan struct {
 	OmitsData   bool   `protobuf:"varint,4,opt,name=omits_data,json=omitsData,proto3" json:"omits_data,omitempty"`
 	// byte_limit, if not 0, truncates the selection once its extents have that many bytes.
 	ByteLimit uint32 `protobuf:"varint,5,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	// leases_span makes a lease cover only the extents in [offset, end_offset) that are within the length, and not the header.
+	// Such a lease is also recalled before a write of its own holder.
+	LeasesSpan bool `protobuf:"varint,6,opt,name=leases_span,json=leasesSpan,proto3" json:"leases_span,omitempty"`
 	// accepts_checkpoint selects a delegated map as of its last checkpoint, without a revocation.
 	AcceptsCheckpoint bool `protobuf:"varint,40,opt,name=accepts_checkpoint,json=acceptsCheckpoint,proto3" json:"accepts_checkpoint,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1540,6 +1543,13 @@ func (x *ExtentScan) GetByteLimit() uint32 {
 		return x.ByteLimit
 	}
 	return 0
+}
+
+func (x *ExtentScan) GetLeasesSpan() bool {
+	if x != nil {
+		return x.LeasesSpan
+	}
+	return false
 }
 
 func (x *ExtentScan) GetAcceptsCheckpoint() bool {
@@ -2650,7 +2660,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x04Scan\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12!\n" +
-	"\fspans_groups\x18\x03 \x01(\bR\vspansGroups\"\xd3\x01\n" +
+	"\fspans_groups\x18\x03 \x01(\bR\vspansGroups\"\xf4\x01\n" +
 	"\n" +
 	"ExtentScan\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
@@ -2660,7 +2670,9 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"omits_data\x18\x04 \x01(\bR\tomitsData\x12\x1d\n" +
 	"\n" +
-	"byte_limit\x18\x05 \x01(\rR\tbyteLimit\x12-\n" +
+	"byte_limit\x18\x05 \x01(\rR\tbyteLimit\x12\x1f\n" +
+	"\vleases_span\x18\x06 \x01(\bR\n" +
+	"leasesSpan\x12-\n" +
 	"\x12accepts_checkpoint\x18( \x01(\bR\x11acceptsCheckpoint\"W\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +

@@ -530,6 +530,7 @@ func (m *ExtentScan) CloneVT() *ExtentScan {
 	r.ExtentLimit = m.ExtentLimit
 	r.OmitsData = m.OmitsData
 	r.ByteLimit = m.ByteLimit
+	r.LeasesSpan = m.LeasesSpan
 	r.AcceptsCheckpoint = m.AcceptsCheckpoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2192,6 +2193,16 @@ func (m *ExtentScan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.LeasesSpan {
+		i--
+		if m.LeasesSpan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ByteLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteLimit))
 		i--
@@ -3723,6 +3734,9 @@ func (m *ExtentScan) SizeVT() (n int) {
 	}
 	if m.ByteLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteLimit))
+	}
+	if m.LeasesSpan {
+		n += 2
 	}
 	if m.AcceptsCheckpoint {
 		n += 3
@@ -6999,6 +7013,26 @@ func (m *ExtentScan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasesSpan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeasesSpan = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCheckpoint", wireType)
