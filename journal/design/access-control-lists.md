@@ -23,7 +23,7 @@ The access key holds both ACLs. The entries of the owner, the mask and others ar
 After `setfacl -b` between the two requests, the kernel finds no ACL and gives the former mask to the group. The proposal was to answer from the thread's last GETATTR. That is wrong: the kernel caches the answer, and a thread that began after a revocation can use it.
 
 - **The mount answers with the current ACL, and invalidates the inode before the reply.** That removes the sentinel of `__get_acl`, so nothing is cached. It is also what keeps `fgetxattr` current, which sends no GETATTR.
-- **If the node once had an ACL, a check gets the three entries of the current mode** instead of `ENODATA`, so the kernel uses no mode. `getxattr` sends the same request, and only the kernel's stack tells them apart. An uninspectable reader therefore gets those entries too.
+- **If the node once had an ACL, a check gets the three entries of the current mode** instead of `ENODATA`, so the kernel uses no mode. `getxattr` sends the same request, and only the kernel's stack tells them apart. An uninspectable reader therefore gets those entries too. The first version looked for `fuse_permission` in the stack, and gave the mask to the group on Linux 6.1. It now needs the function that reads an ACL for a program.
 
 ## Traps
 
@@ -34,7 +34,7 @@ Each protection was removed in turn, and the test failed.
 | The mode alone accepts nobody whom an entry denies | `TestACLOfAnotherClientDecidesTheNextCall` |
 | An ACL is set with the caller's credentials | `TestFormerOwnerCannotChangeACL` |
 | A change of the ACL alone counts as one of the permissions | `TestACLChangeAfterKernelCheckDecidesTheCall` |
-| The count of extended attributes says nothing about ACLs | `TestRandomACLCallsMatchLocalFilesystem` |
+| The count of extended attributes says nothing about ACLs | `TestRandomACLCallsMatchExt4` |
 | No former mask | `TestRemovedACLDoesNotGiveItsMaskToTheGroup` |
 | No cached ACL; `withAccess` copies the ACLs | `TestRemoteACLChangeDecidesNextCheck` |
 | On an earlier mount, a snapshot's inode with an ACL has no timeout | `TestSnapshotEnforcesTheACLOfItsTime` |

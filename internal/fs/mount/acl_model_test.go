@@ -77,11 +77,12 @@ func describePermissions(path string) string {
 	return fmt.Sprint(description, slices.Sorted(strings.SplitSeq(string(buffer[:max(length, 0)]), "\x00")), err)
 }
 
-func TestRandomACLCallsMatchLocalFilesystem(t *testing.T) {
+func TestRandomACLCallsMatchExt4(t *testing.T) {
 	requireKernelStacks(t)
 	localPath := createMountPoint(t)
-	if err := unix.Removexattr(localPath, acl.DefaultName); errors.Is(err, unix.EOPNOTSUPP) {
-		t.Skip("needs ACLs in the temporary directory")
+	var local unix.Statfs_t
+	if require.NoError(t, unix.Statfs(localPath, &local)); local.Type != unix.EXT4_SUPER_MAGIC {
+		t.Skip("needs ext4 in the temporary directory; tmpfs also clears set-group-ID when it removes an ACL")
 	}
 	runOnMountsWith(t, startWithACLs, func(mounts mountPair) {
 		for seed := range uint64(5) {

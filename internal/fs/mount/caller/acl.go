@@ -6,5 +6,6 @@ import "bytes"
 // permission check. Both requests are equal, and one call can make both, so this reads the kernel's stack.
 func (i *Inspector) IsReadingACL(threadID uint32) bool {
 	stack := i.readStack(threadID, "fuse_getxattr")
-	return stack != nil && !bytes.Contains(stack, []byte("fuse_permission"))
+	// The absence of fuse_permission would prove nothing, because it can end in a tail call. Linux 6.2 has replaced the second function.
+	return bytes.Contains(stack, []byte("do_get_acl")) || bytes.Contains(stack, []byte("posix_acl_xattr_get"))
 }
