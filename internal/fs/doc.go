@@ -31,6 +31,9 @@
 //     the record. Once the safe epoch is higher, every open that saw a link has
 //     been closed or pinned, and an inode with no link and no pin is deleted.
 //
+// A session whose pins fail lists their inodes in its heartbeat, as intervals. It
+// passes the epoch for all other inodes, so that only the listed ones wait.
+//
 // An open that sees no link is not covered by step 3, so it pins at once.
 //
 // A pin is not one transaction, so it can land after its session has ended (see

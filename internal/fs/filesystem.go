@@ -17,6 +17,8 @@ import (
 type Config struct {
 	// KV is borrowed, and must stay open until FileSystem.Close returns.
 	KV *kvclient.Client
+	// ClientName identifies the session in the status of the cluster. It may be empty.
+	ClientName string
 	// Logger may be nil.
 	Logger *slog.Logger
 	// CacheBytes, MaxReadCacheBytes and StagingBytes bound the memory for file bytes, as in content.Config.
@@ -49,7 +51,7 @@ type FileSystem struct {
 // Open starts a session on a formatted store. ctx bounds only this call.
 func Open(ctx context.Context, config Config) (*FileSystem, error) {
 	logger := getLogger(config.Logger)
-	clientSession, err := startSession(ctx, config.KV)
+	clientSession, err := startSession(ctx, config.KV, config.ClientName)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
+	"github.com/nereidfs/nereid/internal/fs/schema"
 )
 
 // openTable holds the inodes that this client has open or pinned.
@@ -148,12 +149,28 @@ func (t *openTable) listUnsettled(sessionID, generation uint64) []*openInode {
 	defer t.mutex.Unlock()
 	var unsettled []*openInode
 	for _, open := range t.inodes {
-		needsPin := open.generation <= generation && (open.pinSessionID != sessionID || !open.isPinConfirmed)
-		if open.handleCount == 0 || needsPin || len(open.scheduledReleases) > 0 {
+		if open.handleCount == 0 || open.needsPin(sessionID, generation) || len(open.scheduledReleases) > 0 {
 			unsettled = append(unsettled, open)
 		}
 	}
 	return unsettled
+}
+
+// listUnpinned returns the open inodes that keep sessionID from passing the epoch that ended generation.
+func (t *openTable) listUnpinned(sessionID, generation uint64) (unpinned []schema.InodeInterval) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for inode, open := range t.inodes {
+		if open.needsPin(sessionID, generation) {
+			unpinned = append(unpinned, schema.InodeInterval{FirstInode: inode, LastInode: inode})
+		}
+	}
+	return unpinned
+}
+
+// needsPin requires openTable.mutex.
+func (o *openInode) needsPin(sessionID, generation uint64) bool {
+	return o.handleCount > 0 && o.generation <= generation && (o.pinSessionID != sessionID || !o.isPinConfirmed)
 }
 
 // beginPin reports whether sessionID has yet to pin open, and records that it may have.

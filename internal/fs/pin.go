@@ -15,21 +15,20 @@ import (
 // pinConcurrency bounds the pins that one session adds or releases at once.
 const pinConcurrency = 32
 
-// startPinRound begins to pass epoch, which the caller has just read, unless an
+// startPinRound begins to pass epoch, whose read has just ended generation, unless an
 // earlier round is still running. The result is closed when the new round ends.
-func (f *FileSystem) startPinRound(ctx context.Context, epoch int64) <-chan struct{} {
+func (f *FileSystem) startPinRound(ctx context.Context, epoch int64, generation uint64) <-chan struct{} {
 	finished := make(chan struct{})
 	if f.session.isPinRoundRunning.Swap(true) {
 		return finished
 	}
-	generation := f.openTable.endGeneration()
 	f.background.Go(func() {
 		defer close(finished)
 		defer f.session.isPinRoundRunning.Store(false)
 		if err := f.runPinRound(ctx, generation); err == nil {
 			f.session.passedEpoch.Store(epoch)
 		} else if ctx.Err() == nil {
-			f.logger.Warn("could not update the pins of open files, which delays reclamation", "error", err)
+			f.logger.Warn("could not update the pins of open files, which delays their reclamation", "session", f.session.id.Load(), "error", err)
 		}
 	})
 	return finished

@@ -31,6 +31,7 @@ var ErrNotFormatted = errors.New("the cluster has no filesystem yet: the log of 
 
 // session is this client's registration in the store.
 type session struct {
+	clientName string
 	// id changes when the session has expired and a new one has started.
 	id atomic.Uint64
 	// semaphore serializes the changes of id.
@@ -44,8 +45,11 @@ type session struct {
 	limits            quotaLimits
 }
 
-func startSession(ctx context.Context, client *kvclient.Client) (*session, error) {
-	startTime, started := clock.Now(), &session{semaphore: semaphore.NewWeighted(1)}
+func startSession(ctx context.Context, client *kvclient.Client, clientName string) (*session, error) {
+	if client.IsReadOnly() {
+		clientName = "" // A reader may store no bytes.
+	}
+	startTime, started := clock.Now(), &session{clientName: clientName, semaphore: semaphore.NewWeighted(1)}
 	sessionID, err := started.registerID(ctx, client)
 	if err != nil {
 		return nil, err
@@ -70,7 +74,8 @@ func (s *session) registerID(ctx context.Context, client *kvclient.Client) (uint
 		return 0, fmt.Errorf("start a session: %w", err)
 	}
 	sessionID, currentEpoch := client.NewID(), epoch.GetField(schema.EpochFieldCurrent)
-	register := buildHeartbeat(sessionID, currentEpoch, currentEpoch)
+	fields := []int64{schema.HeartbeatFieldObservedEpoch: currentEpoch, schema.HeartbeatFieldPassedEpoch: currentEpoch}
+	register := kvclient.Put(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID), &wire.Value{Fields: fields, Data: []byte(s.clientName)})
 	// The request ID keeps a late duplicate from reviving the session.
 	if _, err := client.Commit(ctx, &wire.Transaction{AnchorGroup: register.Group, Operations: []*wire.Operation{register}}); err != nil {
 		return 0, fmt.Errorf("start a session: %w", err)
@@ -95,10 +100,21 @@ func (s *session) readEpochAndLimits(ctx context.Context, client *kvclient.Clien
 	return results[0].Value, s.limits.storeState(results[1].Value)
 }
 
-func buildHeartbeat(sessionID uint64, observedEpoch, passedEpoch int64) *wire.Operation {
-	return kvclient.Update(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID),
-		kvclient.RaiseField(schema.HeartbeatFieldObservedEpoch, observedEpoch),
-		kvclient.RaiseField(schema.HeartbeatFieldPassedEpoch, passedEpoch))
+// buildHeartbeat takes the generation of handles that ended after the read of observedEpoch.
+func (s *session) buildHeartbeat(sessionID uint64, observedEpoch int64, table *openTable, generation uint64) *wire.Operation {
+	passedEpoch := s.passedEpoch.Load()
+	changes := []*wire.FieldChange{kvclient.RaiseField(schema.HeartbeatFieldObservedEpoch, observedEpoch), kvclient.RaiseField(schema.HeartbeatFieldPassedEpoch, passedEpoch)}
+	if passedEpoch < observedEpoch {
+		// A late duplicate restores an older list together with its epoch, which is still true.
+		changes = append(changes, kvclient.SetField(schema.HeartbeatFieldListedEpoch, observedEpoch))
+		var intervals [schema.HeartbeatIntervalCount]schema.InodeInterval
+		copy(intervals[:], schema.NewInodeSet(table.listUnpinned(sessionID, generation), len(intervals)))
+		for index, interval := range intervals {
+			field := uint32(schema.HeartbeatFieldFirstUnpinned + 2*index)
+			changes = append(changes, kvclient.SetField(field, int64(interval.FirstInode)), kvclient.SetField(field+1, int64(interval.LastInode)))
+		}
+	}
+	return kvclient.Update(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID), changes...)
 }
 
 // endSession ends sessionID if condition holds for its heartbeat key. condition
@@ -170,14 +186,14 @@ func (f *FileSystem) sendHeartbeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	observedEpoch := epoch.GetField(schema.EpochFieldCurrent)
+	observedEpoch, generation := epoch.GetField(schema.EpochFieldCurrent), f.openTable.endGeneration()
 	// A pin round can take as long as the outage of any inode's range, and the heartbeat must not.
 	select {
-	case <-f.startPinRound(ctx, observedEpoch):
+	case <-f.startPinRound(ctx, observedEpoch, generation):
 	case <-time.After(maxPinWait):
 	}
 	sessionID := f.session.id.Load()
-	heartbeat := buildHeartbeat(sessionID, observedEpoch, f.session.passedEpoch.Load())
+	heartbeat := f.session.buildHeartbeat(sessionID, observedEpoch, f.openTable, generation)
 	if _, err = f.kv.CommitIdempotent(ctx, heartbeat.WithConditions(kvclient.Exists())); isConditionError(err) {
 		return f.renewSession(ctx, sessionID)
 	}

@@ -75,7 +75,7 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 		}
 	}
 	if err == nil && !options.OmitsSession {
-		opened.FileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger, MaxReadCacheBytes: options.MaxReadCacheBytes, DiskCache: opened.DiskCache})
+		opened.FileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, ClientName: options.Name, Logger: options.Logger, MaxReadCacheBytes: options.MaxReadCacheBytes, DiskCache: opened.DiskCache})
 	}
 	if err != nil {
 		opened.Close()

@@ -47,6 +47,8 @@ func NewSessionMonitor(client *kvclient.Client, metrics *Metrics, logger *slog.L
 
 // advanceEpoch costs one read of every heartbeat, whatever the number of nodes that reclaim.
 func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error {
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
 	var completeSessionCount *int64
 	defer func() { m.metrics.sessionCount.Store(completeSessionCount) }()
 	epoch, err := m.sessions.ReadEpoch(ctx)
@@ -56,6 +58,7 @@ func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error 
 	// A session that the scan misses has started during currentEpoch, and so has passed it.
 	currentEpoch := epoch.GetField(schema.EpochFieldCurrent)
 	safeEpoch, sessionCount := currentEpoch, 0
+	partial := partialEpoch{epoch: currentEpoch}
 	var outages []*wire.FieldChange
 	var mutex sync.Mutex
 	var workers errgroup.Group
@@ -75,6 +78,7 @@ func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error 
 			mutex.Lock()
 			defer mutex.Unlock()
 			safeEpoch, sessionCount = min(safeEpoch, passedEpoch), sessionCount+len(rows)
+			partial.addHeartbeats(rows)
 			return err
 		})
 	}
@@ -82,12 +86,14 @@ func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error 
 		return err
 	}
 	changes := append(slices.Clip(outages), kvclient.AddToField(schema.EpochFieldCurrent, 1))
-	if len(outages) == 0 {
+	var operations []*wire.Operation
+	if m.metrics.stalledClients.Store(&partial.stalledClients); len(outages) == 0 {
+		operations = partial.buildPublication(safeEpoch)
 		completeSessionCount = new(int64(sessionCount))
 		changes = append(changes, kvclient.RaiseField(schema.EpochFieldSafe, safeEpoch))
 	}
 	advance := kvclient.Update(schema.EpochGroup, schema.EpochKey(), changes...)
-	_, err = m.kv.CommitIdempotent(ctx, advance.WithConditions(kvclient.IsUnchanged(epoch)))
+	_, err = m.kv.CommitIdempotent(ctx, append(operations, advance.WithConditions(kvclient.IsUnchanged(epoch)))...)
 	return kvclient.IgnoreConditionError(err)
 }
 

@@ -28,6 +28,8 @@ type Metrics struct {
 	// sessionCount is nil unless the node advances the epoch, and its last attempt has read every session group.
 	sessionCount        atomic.Pointer[int64]
 	expiredSessionCount atomic.Uint64
+	// stalledClients is valid together with sessionCount.
+	stalledClients atomic.Pointer[[]string]
 	// encodedBytes were rewritten out of the replicated space, and evacuatedBytes out of sealed ranges.
 	encodedBytes, evacuatedBytes atomic.Int64
 }
@@ -59,6 +61,14 @@ func (m *Metrics) measureBacklog(scanMarks ScanMarksFunc) ScanMarksFunc {
 
 // GetSessionCount returns the live sessions of the cluster, or nil if this node has no current count.
 func (m *Metrics) GetSessionCount() *int64 { return m.sessionCount.Load() }
+
+// ListStalledClients describes the clients that keep failing to pin an open file, if this node has a current session count.
+func (m *Metrics) ListStalledClients() []string {
+	if m.GetSessionCount() == nil {
+		return nil
+	}
+	return *m.stalledClients.Load()
+}
 
 // getSessionGauge returns a value whose sum over the nodes is the session count, or NaN while the count is unknown.
 func (m *Metrics) getSessionGauge() float64 {

@@ -1,10 +1,9 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/content"
@@ -17,7 +16,6 @@ const (
 	// reclaimDelayEpochs is 1 for safety, and 1 more so that a client can still
 	// open an inode that it looked up just before the unlink.
 	reclaimDelayEpochs = 2
-	reclaimConcurrency = 128
 	// reclaimStepLength bounds the extents that one log entry releases.
 	reclaimStepLength = 512
 	// deadLinkCount in the stat key refuses every write while the extents are released.
@@ -44,45 +42,44 @@ func NewReclaimer(client *kvclient.Client) *Reclaimer {
 
 func (r *Reclaimer) reclaimOrphans(ctx context.Context, rows []*wire.Row) error {
 	// The epoch is read after the records, so every later epoch begins after their unlinks.
-	epoch, err := r.sessions.ReadEpoch(ctx)
-	if err != nil {
-		return err
+	results, err := r.kv.Read(ctx, kvclient.ReadKey(schema.EpochGroup, schema.EpochKey()), kvclient.ReadKey(schema.EpochGroup, schema.PartialEpochKey()))
+	if err != nil || results[0].Value == nil {
+		return cmp.Or(err, fs.ErrNotFormatted)
 	}
-	var workers errgroup.Group
-	workers.SetLimit(reclaimConcurrency)
+	epoch := results[0].Value
+	return r.reclaimInBatches(ctx, r.selectDueOrphans(rows, epoch.GetField(schema.EpochFieldCurrent), newPassedEpochs(epoch, results[1].Value)))
+}
+
+func (r *Reclaimer) selectDueOrphans(rows []*wire.Row, currentEpoch int64, passed passedEpochs) (due []*wire.Row) {
 	dueEpochs := make(map[orphanVersion]int64, len(rows))
 	for _, row := range rows {
 		version := orphanVersion{row.Group, row.Value.GetTimestamp()}
 		retentionEpochs := row.Value.GetField(schema.OrphanFieldRetentionSeconds) / int64(epochDuration/time.Second)
 		dueEpoch, isKnown := r.dueEpochs[version]
 		if !isKnown {
-			dueEpoch = epoch.GetField(schema.EpochFieldCurrent) + reclaimDelayEpochs + retentionEpochs
+			dueEpoch = currentEpoch + reclaimDelayEpochs + retentionEpochs
 		}
 		dueEpochs[version] = dueEpoch
-		isPassed := row.Value.GetField(schema.OrphanFieldIsPassed) == 1 && retentionEpochs == 0 || dueEpoch <= epoch.GetField(schema.EpochFieldSafe)
-		if isPassed && ctx.Err() == nil {
-			workers.Go(func() error { return kvclient.IgnoreConditionError(r.ReclaimOrphan(ctx, row.Group, row.Value)) })
+		if row.Value.GetField(schema.OrphanFieldIsPassed) == 1 && retentionEpochs == 0 || passed.hasPassed(dueEpoch, row.Group) {
+			due = append(due, row)
 		}
 	}
 	r.dueEpochs = dueEpochs
-	return workers.Wait()
+	return due
 }
 
 // ReclaimOrphan acts on an orphan record that every session has passed. Each
 // unlink and each change of a pin gives the record a new version, so a condition
 // on that version validates the read of the pins.
 func (r *Reclaimer) ReclaimOrphan(ctx context.Context, inode uint64, orphan *wire.Value) error {
-	results, err := r.kv.Read(ctx,
-		buildExtentPageRead(inode),
-		kvclient.ScanKeys(inode, schema.PinPrefix(), wire.GetPrefixEnd(schema.PinPrefix()), 1))
+	results, err := r.kv.Read(ctx, buildExtentPageRead(inode, reclaimStepLength), buildPinRead(inode))
 	if err != nil {
 		return err
 	}
-	stat, hasManyExtents, isPinned := results[0].Value, results[0].IsTruncated, len(results[1].Rows) > 0
+	stat, isPinned := results[0].Value, len(results[1].Rows) > 0
 	linkCount := stat.GetField(schema.StatFieldLinkCount)
 	isOrphanUnchanged := kvclient.Check(inode, schema.OrphanKey(), kvclient.IsUnchanged(orphan))
 	recordPassed := kvclient.Update(inode, schema.OrphanKey(), kvclient.SetField(schema.OrphanFieldIsPassed, 1))
-	deleteAccess := kvclient.Delete(inode, schema.AccessKey())
 	switch {
 	case linkCount > 0 || stat == nil:
 		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, kvclient.Delete(inode, schema.OrphanKey()))
@@ -97,13 +94,12 @@ func (r *Reclaimer) ReclaimOrphan(ctx context.Context, inode uint64, orphan *wir
 		}
 		// The release of that pin marks the record again.
 		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, recordPassed.WithoutMark())
-	case !hasManyExtents && stat.GetField(schema.StatFieldXattrCount) == 0:
-		isBare := kvclient.Check(inode, schema.StatKey(), kvclient.FieldEquals(schema.StatFieldLinkCount, 0), kvclient.FieldEquals(schema.StatFieldXattrCount, 0))
-		_, err = r.kv.CommitIdempotent(ctx, append(buildInodeDeletion(inode), isOrphanUnchanged, isBare, deleteAccess)...)
+	case isBare(results[0]):
+		_, err = r.kv.CommitIdempotent(ctx, buildBareDeletion(inode, orphan)...)
 	default:
 		markDead := kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldLinkCount, deadLinkCount)).
 			WithConditions(kvclient.FieldEquals(schema.StatFieldLinkCount, 0))
-		if _, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, markDead, deleteAccess, recordPassed); err == nil {
+		if _, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, markDead, kvclient.Delete(inode, schema.AccessKey()), recordPassed); err == nil {
 			err = r.deleteDeadInode(ctx, inode)
 		}
 	}
@@ -114,7 +110,7 @@ func (r *Reclaimer) ReclaimOrphan(ctx context.Context, inode uint64, orphan *wir
 // record goes last, so another node can finish the work.
 func (r *Reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
 	for {
-		results, err := r.kv.Read(ctx, buildExtentPageRead(inode))
+		results, err := r.kv.Read(ctx, buildExtentPageRead(inode, reclaimStepLength))
 		if err != nil {
 			return err
 		}
@@ -139,8 +135,12 @@ func (r *Reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
 	return err
 }
 
-func buildExtentPageRead(inode uint64) *wire.Read {
-	return kvclient.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: reclaimStepLength, OmitsData: true, AcceptsCheckpoint: true})
+func buildPinRead(inode uint64) *wire.Read {
+	return kvclient.ScanKeys(inode, schema.PinPrefix(), wire.GetPrefixEnd(schema.PinPrefix()), 1)
+}
+
+func buildExtentPageRead(inode uint64, extentLimit uint32) *wire.Read {
+	return kvclient.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: extentLimit, OmitsData: true, AcceptsCheckpoint: true})
 }
 
 // buildInodeDeletion leaves the released extents and the other records of package content, which removes them itself.

@@ -18,8 +18,8 @@ import (
 const (
 	contentScanInterval = 100 * time.Millisecond
 	batchScanInterval   = 500 * time.Millisecond
-	// maxBatchRows bounds the rows that a batch handler keeps in memory.
-	maxBatchRows = 1 << 17
+	// maxBatchRows bounds the rows that a batch handler keeps in memory. Orphans wait there for about 5 s.
+	maxBatchRows = 1 << 18
 	// batchTimeout keeps an unavailable range from delaying the work of the others for long.
 	batchTimeout = 5 * time.Second
 )
@@ -71,12 +71,8 @@ func newBatchScheduler(
 ) *scheduler {
 	return &scheduler{config: config, interval: interval, lastGroup: lastGroup, maxScanRows: maxBatchRows, handlers: []*handler{{
 		name: name, maxTaskRows: maxBatchRows,
-		matchRow: func(row *wire.Row) (subject, bool) { return subject{}, acceptsRow(row) },
-		handleRows: func(ctx context.Context, _ uint64, rows []*wire.Row) error {
-			ctx, cancel := context.WithTimeout(ctx, batchTimeout)
-			defer cancel()
-			return handleBatch(ctx, rows)
-		},
+		matchRow:   func(row *wire.Row) (subject, bool) { return subject{}, acceptsRow(row) },
+		handleRows: func(ctx context.Context, _ uint64, rows []*wire.Row) error { return handleBatch(ctx, rows) },
 	}}}
 }
 

@@ -39,7 +39,14 @@ const (
 	// HeartbeatFieldAppliedKeepalive is the number of the last keepalive for which
 	// the session monitor has raised HeartbeatFieldObservedEpoch.
 	HeartbeatFieldAppliedKeepalive
+	// HeartbeatFieldListedEpoch is HeartbeatFieldPassedEpoch for the inodes outside the following intervals.
+	HeartbeatFieldListedEpoch
+	// HeartbeatFieldFirstUnpinned begins the two bounds of each of HeartbeatIntervalCount intervals. Unused ones are 0.
+	HeartbeatFieldFirstUnpinned
 )
+
+// HeartbeatIntervalCount keeps a heartbeat within wire.MaxFieldCount.
+const HeartbeatIntervalCount = 12
 
 // InodeCounterKey returns the key in CounterGroup from which clients allocate inode numbers.
 func InodeCounterKey() []byte { return []byte{'i'} }
@@ -50,6 +57,10 @@ func ACLSettingKey() []byte { return []byte{'a'} }
 // EpochKey returns the key in EpochGroup. It is always marked, so the leader of
 // its range advances it.
 func EpochKey() []byte { return []byte{'e'} }
+
+// PartialEpochKey returns the key in EpochGroup whose only field is an epoch that every live session has passed,
+// except for the InodeSet in its data. That stays true, so it is written only while EpochFieldSafe lags.
+func PartialEpochKey() []byte { return []byte{'p'} }
 
 // GetSessionGroup returns the group that holds the keys of sessionID.
 func GetSessionGroup(sessionID uint64) uint64 {
