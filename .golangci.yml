@@ -232,6 +232,7 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/treecopy, desc: only commands use it }
             - { pkg: github.com/nereidfs/nereid/internal/fs/snapshotdiff, desc: only commands use it }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mountedpath, desc: only commands use it }
         mount-level-3:
           files: ["**/internal/fs/mount/*/**", "!$test"]
           deny:

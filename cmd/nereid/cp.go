@@ -54,30 +54,6 @@ If it ends in a slash, the copy is made inside it. A repeated copy resumes.`,
 	return command
 }
 
-// location is a local path or a path in the cluster.
-type location struct {
-	path      string
-	isCluster bool
-}
-
-func (l location) String() string {
-	if l.isCluster {
-		return clusterPrefix + l.path
-	}
-	return l.path
-}
-
-func parseLocation(argument string) (location, error) {
-	if argument == "" {
-		return location{}, errors.New("a path is empty")
-	}
-	if !strings.HasPrefix(argument, clusterPrefix) {
-		return location{path: argument}, nil
-	}
-	path, err := parseClusterPath(argument)
-	return location{path: path, isCluster: true}, err
-}
-
 // pendingFile is a destination that appears at Commit.
 type pendingFile interface {
 	io.Writer
@@ -91,7 +67,7 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 	if err := errors.Join(sourceErr, destinationErr); err != nil {
 		return err
 	}
-	if !source.isCluster && !destination.isCluster {
+	if !source.isInNereid() && !destination.isInNereid() {
 		return fmt.Errorf("%q and %q are both local: write a cluster path as %s/PATH", source.path, destination.path, clusterPrefix)
 	}
 	if options.tree.isRecursive {
@@ -107,12 +83,19 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 			defer stop()
 		}
 	}
+	if !source.isCluster && !destination.isCluster {
+		return copyFile(ctx, options, nil, source, destination)
+	}
 	cluster, err := options.connection.connectClient(ctx)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	return copyFile(ctx, options, cluster, source, destination)
+}
 
+// copyFile uses cluster only for a location that is not local.
+func copyFile(ctx context.Context, options copyOptions, cluster *client.Client, source, destination location) error {
 	input, err := source.openFile(ctx, cluster)
 	if err != nil {
 		return err
@@ -123,7 +106,7 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 		return err
 	}
 	if info.IsDir() {
-		return fmt.Errorf("%s is a directory, which needs -r", sourceArgument)
+		return fmt.Errorf("%s is a directory, which needs -r", source)
 	}
 	output, err := destination.createFile(ctx, cluster, info.Name(), info.Mode().Perm())
 	if err != nil {

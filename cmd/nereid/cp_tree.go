@@ -58,12 +58,15 @@ func (o *treeCopyOptions) parseFlags(flags *pflag.FlagSet) error {
 func runTreeCopy(ctx context.Context, options copyOptions, source, destination location) error {
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
-	session, credentials, err := options.connection.openSession(ctx)
-	if err != nil {
-		return err
+	var cluster treecopy.Cluster
+	if source.isCluster || destination.isCluster {
+		session, credentials, err := options.connection.openSession(ctx)
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		cluster = treecopy.Cluster{FileSystem: session.FileSystem, Credentials: credentials}
 	}
-	defer session.Close()
-	cluster := treecopy.Cluster{FileSystem: session.FileSystem, Credentials: credentials}
 	openLocation := func(target location, openInCluster func(context.Context, string) (treecopy.Location, error)) (opened treecopy.Location, err error) {
 		if target.isCluster {
 			opened, err = openInCluster(ctx, target.path)

@@ -45,11 +45,8 @@ func newInfoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "info PATH",
 		Short: "Show the chunks, ranges and nodes of a file",
-		Long: `Show the chunks, ranges and nodes of a file. PATH is a local path inside a mount,
-or else a path from the root of the cluster's filesystem. nereid:/PATH is always
-the latter. Symbolic links are followed.
-
-The exit status is 1 if the file does not exist or its metadata is unavailable.`,
+		Long: `Show the chunks, ranges and nodes of a file. Symbolic links are followed.
+The exit status is 1 if the file does not exist or its metadata is unavailable.` + pathHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runInfo(ctx, options, arguments[0]) }),
 	}
@@ -111,34 +108,29 @@ func describeFile(ctx context.Context, options infoOptions, path string) (*fileI
 	return info, err
 }
 
-func findFile(ctx context.Context, fileSystem *fs.FileSystem, path string) (*fs.Attributes, error) {
-	if !strings.HasPrefix(path, clusterPrefix) {
-		fileID, isInMount, err := mount.IdentifyFile(path)
-		switch {
-		case err != nil && (!errors.Is(err, syscall.ENOENT) || !strings.HasPrefix(path, "/")):
-			return nil, err
-		case isInMount:
-			return findMountedFile(ctx, fileSystem, path, fileID)
-		case !strings.HasPrefix(path, "/"):
-			return nil, fmt.Errorf("%q is not inside a Nereid mount, and a cluster path starts with a slash", path)
-		}
-	}
-	clusterPath, err := parseClusterPath(path)
+func findFile(ctx context.Context, fileSystem *fs.FileSystem, argument string) (*fs.Attributes, error) {
+	target, err := parsePath(argument)
 	if err != nil {
 		return nil, err
+	} else if !target.isCluster {
+		return findMountedFile(ctx, fileSystem, target.path)
 	}
 	credentials, err := fs.GetProcessCredentials()
 	if err != nil {
 		return nil, err
 	}
-	attributes, err := fileSystem.ResolvePath(ctx, credentials, clusterPath, true)
+	attributes, err := fileSystem.ResolvePath(ctx, credentials, target.path, true)
 	if err != nil {
-		return nil, fmt.Errorf("look up %q in the cluster: %w", clusterPath, err)
+		return nil, fmt.Errorf("look up %q in the cluster: %w", target.path, err)
 	}
 	return attributes, nil
 }
 
-func findMountedFile(ctx context.Context, fileSystem *fs.FileSystem, path string, fileID mount.FileID) (*fs.Attributes, error) {
+func findMountedFile(ctx context.Context, fileSystem *fs.FileSystem, path string) (*fs.Attributes, error) {
+	fileID, err := mount.IdentifyFile(path)
+	if err != nil {
+		return nil, err
+	}
 	if fileID.Inode < fs.RootInode {
 		return nil, fmt.Errorf("%q is in a snapshot, and only live files can be described", path)
 	}

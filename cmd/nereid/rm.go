@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"slices"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
 	"github.com/nereidfs/nereid/client"
+	"github.com/nereidfs/nereid/internal/fs/mountedpath"
 )
 
 type removeOptions struct {
@@ -20,10 +24,11 @@ type removeOptions struct {
 func newRemoveCommand() *cobra.Command {
 	var options removeOptions
 	command := &cobra.Command{
-		Use:   "rm " + clusterPrefix + "/PATH...",
+		Use:   "rm PATH...",
 		Short: "Remove files or trees, without a mount",
-		Long: `Remove files, or with -r whole trees. A path starts at the root of the cluster's
-filesystem, not at a mount point. No symbolic link below it is followed.`,
+		Long: `Remove files, or with -r whole trees. No symbolic link below a path is followed.
+nereid:/PATH starts at the root of the cluster's filesystem. A local path must be
+inside a mount. It needs no credential, but is no faster than rm(1).`,
 		Example: "  nereid rm -r nereid:/scratch/run-17",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    bindRun(func(ctx context.Context, arguments []string) error { return runRemove(ctx, options, arguments) }),
@@ -33,29 +38,50 @@ filesystem, not at a mount point. No symbolic link below it is followed.`,
 	return command
 }
 
-func runRemove(ctx context.Context, options removeOptions, arguments []string) error {
-	paths := make([]string, len(arguments))
+func runRemove(ctx context.Context, options removeOptions, arguments []string) (err error) {
+	targets := make([]location, len(arguments))
 	for index, argument := range arguments {
-		var err error
-		if paths[index], err = parseClusterPath(argument); err != nil {
+		if targets[index], err = parseLocation(argument); err != nil {
 			return err
 		}
-		if namesParent(strings.TrimRight(paths[index], "/")) {
+		if namesParent(strings.TrimRight(targets[index].path, "/")) {
 			return fmt.Errorf(`%q is the root or ends in "." or "..", and cannot be removed`, argument)
 		}
-		if !strings.HasPrefix(argument, clusterPrefix) { // For cp, such a path is local.
-			return fmt.Errorf("path %q must start with %q, because rm removes only files of the cluster", argument, clusterPrefix)
+		if !targets[index].isCluster && !mountedpath.IsEntryInMount(argument) { // For cp, such a path is local.
+			return fmt.Errorf("path %q must start with %q or be inside a mount, because rm removes only files of the cluster", argument, clusterPrefix)
 		}
 	}
-	cluster, err := options.connection.connectClient(ctx)
-	if err != nil {
-		return err
+	var cluster *client.Client
+	if slices.ContainsFunc(targets, func(target location) bool { return target.isCluster }) {
+		if cluster, err = options.connection.connectClient(ctx); err != nil {
+			return err
+		}
+		defer cluster.Close()
 	}
-	defer cluster.Close()
-	for _, path := range paths {
-		err = errors.Join(err, removePath(ctx, cluster, path, options.isRecursive))
+	for _, target := range targets {
+		if target.isCluster {
+			err = errors.Join(err, removePath(ctx, cluster, target.path, options.isRecursive))
+		} else {
+			err = errors.Join(err, removeMountedPath(strings.TrimRight(target.path, "/"), options.isRecursive))
+		}
 	}
 	return err
+}
+
+func removeMountedPath(path string, isRecursive bool) error {
+	if info, err := os.Lstat(path); err != nil || !info.IsDir() {
+		return os.Remove(path)
+	}
+	switch isMountPoint, err := mountinfo.Mounted(path); {
+	case err != nil:
+		return err
+	case isMountPoint:
+		return fmt.Errorf("%s is a mount point, and cannot be removed", path)
+	case !isRecursive:
+		return fmt.Errorf("%s is a directory, which needs -r", path)
+	default:
+		return os.RemoveAll(path)
+	}
 }
 
 func removePath(ctx context.Context, cluster *client.Client, path string, isRecursive bool) error {

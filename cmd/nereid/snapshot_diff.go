@@ -29,8 +29,8 @@ func newSnapshotDiffCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "diff OLD NEW [PATH]",
 		Short: "List the paths at which two snapshots differ",
-		Long: `List the paths at which two snapshots differ, relative to PATH. That starts at the
-root of the cluster's filesystem, which is the default.`,
+		Long: `List the paths at which two snapshots differ, relative to PATH. The default is
+the root.` + pathHelp,
 		Args: cobra.RangeArgs(2, 3),
 		PreRunE: func(*cobra.Command, []string) error {
 			if selection := options.fileSelection; selection != "changed" && selection != "removed" && (selection != "" || options.usesNullByte || options.isForRclone) {
@@ -39,7 +39,7 @@ root of the cluster's filesystem, which is the default.`,
 			return nil
 		},
 		RunE: bindRun(func(ctx context.Context, arguments []string) error {
-			return runSnapshotDiff(ctx, options, arguments[0], arguments[1], append(arguments, "/")[2])
+			return runSnapshotDiff(ctx, options, arguments[0], arguments[1], append(arguments, clusterPrefix+"/")[2])
 		}),
 	}
 	command.Flags().StringVar(&options.fileSelection, "files", "", "print only the unquoted paths of the regular files that are `changed|removed`")
@@ -52,7 +52,7 @@ root of the cluster's filesystem, which is the default.`,
 }
 
 func runSnapshotDiff(ctx context.Context, options snapshotDiffOptions, oldName, newName, pathArgument string) error {
-	root, err := parseClusterPath(pathArgument)
+	root, err := options.connection.resolveDirectory(ctx, pathArgument)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/fs/mountedpath"
 )
 
 // copyBufferBytes is the chunk size, so that an aligned copy is staged without buffering.
@@ -23,11 +24,12 @@ type writeOptions struct {
 func newWriteCommand() *cobra.Command {
 	var options writeOptions
 	command := &cobra.Command{
-		Use:   "write /PATH [--offset N] < DATA",
+		Use:   "write PATH [--offset N] < DATA",
 		Short: "Write standard input to a file as one transaction",
 		Long: `Write standard input, of any size, to a file as one transaction that commits at
 the end of the input. The file is created if it is absent, and is not truncated.
-If the command fails or is killed, the file has all old or all new bytes.`,
+If the command fails or is killed, the file has all old or all new bytes.
+Through a mount, it needs no credential.` + pathHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runWrite(ctx, options, arguments[0]) }),
 	}
@@ -39,16 +41,18 @@ If the command fails or is killed, the file has all old or all new bytes.`,
 // runWrite catches no signal. An interrupt also ends the producer in a pipeline,
 // and a process that outlived it could commit the truncated input.
 func runWrite(ctx context.Context, options writeOptions, argument string) error {
-	path, err := parseClusterPath(argument)
+	target, err := parsePath(argument)
 	if err != nil {
 		return err
+	} else if !target.isCluster {
+		return mountedpath.WriteFile(target.path, os.Stdin, options.offset)
 	}
 	cluster, err := options.connection.connectClient(ctx)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	transaction, err := cluster.BeginWrite(ctx, path, 0o666)
+	transaction, err := cluster.BeginWrite(ctx, target.path, 0o666)
 	if err != nil {
 		return err
 	}

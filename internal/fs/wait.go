@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
@@ -46,6 +48,14 @@ func WaitForPath(ctx context.Context, client *kvclient.Client, credentials Crede
 		}
 	}
 	return ctx.Err()
+}
+
+// WaitForEntry returns once directory has the entry name. Like WaitForPath, it does not poll.
+func (f *FileSystem) WaitForEntry(ctx context.Context, credentials Credentials, directory uint64, name string) error {
+	if err := cmp.Or(validateName(name), f.CheckAccess(ctx, credentials, directory, MayExecute)); err != nil {
+		return err
+	}
+	return f.kv.Watch(ctx, directory, schema.EntryKey(name), 0)
 }
 
 // waitForAnyChange returns when one of entries has changed, ctx has ended, or a watch was refused.

@@ -24,7 +24,10 @@ const (
 	IoctlCommitBytes = 0x40084e83
 )
 
-func (s *server) Ioctl(_ <-chan struct{}, input *fuse.IoctlIn, argument []byte, _ *fuse.IoctlOut, _ []byte) fuse.Status {
+func (s *server) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, argument []byte, _ *fuse.IoctlOut, _ []byte) fuse.Status {
+	if input.Cmd == IoctlWaitForEntry && input.Flags&fuse.IOCTL_DIR != 0 {
+		return s.waitForEntry(interrupted, &input.InHeader, argument)
+	}
 	isKnown := input.Cmd >= IoctlBegin && input.Cmd <= IoctlAbort || input.Cmd == IoctlCommitBytes
 	if !isKnown || input.Flags&fuse.IOCTL_DIR != 0 {
 		return fuse.Status(syscall.ENOTTY)

@@ -1,0 +1,59 @@
+package mountedpath
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount"
+)
+
+// IsInMount reports whether the local path, which need not exist or be accessible, leads into a Nereid mount.
+func IsInMount(path string) (isInMount bool) {
+	findAncestor(path, func(ancestor string) (err error) {
+		isInMount, err = mount.ContainsFile(ancestor)
+		return err
+	})
+	return isInMount
+}
+
+// IsEntryInMount is IsInMount for the directory that holds the last name of path.
+func IsEntryInMount(path string) bool {
+	directory, _ := splitPath(path)
+	return IsInMount(directory)
+}
+
+// findAncestor returns the longest part of path for which check succeeds, and the name after that part.
+func findAncestor(path string, check func(path string) error) (ancestor, nextName string) {
+	for symlinkCount := 0; check(path) != nil && path != "."; path, nextName = splitPath(path) {
+		path = strings.TrimRight(path, "/")
+		if target := followSymlinks(path); target != path && symlinkCount < fs.MaxSymlinkCount {
+			path, symlinkCount = target, symlinkCount+1
+		}
+	}
+	return path, nextName
+}
+
+// splitPath does not clean path, because ".." after a symbolic link is not its lexical parent.
+func splitPath(path string) (directory, name string) {
+	directory, name = filepath.Split(strings.TrimRight(path, "/"))
+	return cmp.Or(strings.TrimRight(directory, "/"), directory, "."), name
+}
+
+// followSymlinks resolves the last component of path, also if its target is absent.
+func followSymlinks(path string) string {
+	for range fs.MaxSymlinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(target) {
+			target = config.GetSiblingPath(path, target)
+		}
+		path = target
+	}
+	return path
+}
