@@ -18,7 +18,7 @@ import (
 type Relocation int
 
 const (
-	// RelocateWhenUseful avoids ranges that are leaderless, incomplete, short of space or under pressure.
+	// RelocateWhenUseful avoids ranges that are leaderless, incomplete, short of space or have long queues.
 	RelocateWhenUseful Relocation = iota
 	// RelocateNever is for a caller that checks the group of each stripe itself.
 	RelocateNever
@@ -28,7 +28,7 @@ const (
 
 const (
 	// candidateCount healthy ranges are compared. maxDrawCount finds one even if a node of seven is down, which six of seven coded ranges include.
-	candidateCount = 2
+	candidateCount = 4
 	maxDrawCount   = 64
 	// retryCandidateCount replaces candidateCount after a failed attempt, whose error does not say which member to avoid.
 	retryCandidateCount = 32

@@ -14,6 +14,9 @@ import (
 // routeRefreshInterval is the least time between two refreshes of the routes of avoided ranges.
 const routeRefreshInterval = time.Second
 
+// minCreditWait is the shortest wait that justifies the extent and the log entries that a relocation adds.
+const minCreditWait = 50 * time.Millisecond
+
 // rangeRater rates ranges from what a client has cached. It is safe for concurrent use.
 type rangeRater struct {
 	kv     *kvclient.Client
@@ -38,6 +41,9 @@ func (r *rangeRater) rateRange(ctx context.Context, group uint64, failedGroups [
 	}
 	if health.IsUnderPressure {
 		rating.cost = pressureDelay + health.QueueDelay
+	}
+	if health.TotalCreditWait >= minCreditWait {
+		rating.cost += health.TotalCreditWait
 	}
 	if !rating.isHealthy {
 		r.refreshRoutes(group)

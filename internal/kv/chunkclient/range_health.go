@@ -23,6 +23,9 @@ type RangeHealth struct {
 	IsShortOfSpace, IsUnderPressure bool
 	// QueueDelay is the longest one of a member.
 	QueueDelay time.Duration
+	// TotalCreditWait sums this client's estimated waits for a credit at the members of a coded range.
+	// It also shows the queues that are too short or too recent to saturate their nodes.
+	TotalCreditWait time.Duration
 }
 
 // RateRange describes the range of group from cached state. It does not block.
@@ -40,6 +43,9 @@ func (c *Client) RateRange(group uint64) RangeHealth {
 	for _, member := range descriptor.Replicas {
 		if descriptor.Code != nil && c.isPresumedOverloaded(member.NodeId) {
 			health.HasSuspectedMember = true
+		}
+		if address, isKnown := c.router.GetAddress(member.NodeId); isKnown && descriptor.Code != nil {
+			health.TotalCreditWait += c.credits.EstimateWait(address)
 		}
 		if fullTime, wasFull := c.fullTimes.Load(member.NodeId); wasFull && time.Since(fullTime.(time.Time)) < fullPeriod {
 			health.IsShortOfSpace = true

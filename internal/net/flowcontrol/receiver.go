@@ -71,11 +71,14 @@ func (r *Receiver) handleCreditRequest(ctx context.Context, request *wire.Credit
 		r.remoteRequests[queued.ID] = remoteRequest{rpc.GetConnectionContext(ctx), request.PartId}
 		initialCount = r.writes.scheduler.GetDeliveryCount()
 	})
+	startTime := time.Now()
 	isGranted, err := r.writes.waitForCredit(ctx, queued, time.After(min(time.Duration(request.MaxWaitNanoseconds), maxPollDuration)))
 	if err != nil {
 		return nil, nil, err
 	}
-	return &wire.CreditResponse{IsGranted: isGranted, HasAdvanced: r.writes.getDeliveryCount() > initialCount, Pressure: r.GetPressure()}, nil, nil
+	return &wire.CreditResponse{
+		IsGranted: isGranted, HasAdvanced: r.writes.getDeliveryCount() > initialCount, Pressure: r.GetPressure(), WaitNanoseconds: int64(time.Since(startTime)),
+	}, nil, nil
 }
 
 // checkRemoteRequestsLocked ends the credits of the senders that have disconnected, and expects the parts of the others.

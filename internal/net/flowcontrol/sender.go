@@ -42,6 +42,7 @@ type account struct {
 	// flightBytes counts all transfers in progress. peakBytes is its maximum since peakTime.
 	flightBytes, peakBytes int64
 	peakTime               time.Time
+	wait                   waitEstimate
 }
 
 // NewSender returns a sender without allowances. It records the pressure that nodes report in pressures.
@@ -143,6 +144,7 @@ func (s *Sender) listOpenSequences(address string) []uint64 {
 
 func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.CreditID, isOnlyTransfer bool) error {
 	method := MethodRequestCredit
+	var waitDuration time.Duration
 	for method.IsLongPoll = s.pressures.GetPressure(request.Address).GetQueueDelay() >= firstPollDuration; ; method.IsLongPoll = true {
 		maxWait := firstPollDuration
 		if method.IsLongPoll {
@@ -165,6 +167,8 @@ func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.Cre
 			return err
 		}
 		s.pressures.RecordPressure(request.Address, response.Pressure)
+		waitDuration += time.Duration(response.WaitNanoseconds)
+		s.recordWait(request.Address, waitDuration)
 		if response.HasAdvanced && request.OnProgress != nil {
 			request.OnProgress()
 		}

@@ -281,10 +281,12 @@ type CreditResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsGranted bool                   `protobuf:"varint,1,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
 	// has_advanced reports that the node has completed a transfer while the request waited.
-	HasAdvanced   bool      `protobuf:"varint,2,opt,name=has_advanced,json=hasAdvanced,proto3" json:"has_advanced,omitempty"`
-	Pressure      *Pressure `protobuf:"bytes,3,opt,name=pressure,proto3" json:"pressure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasAdvanced bool      `protobuf:"varint,2,opt,name=has_advanced,json=hasAdvanced,proto3" json:"has_advanced,omitempty"`
+	Pressure    *Pressure `protobuf:"bytes,3,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	// wait_nanoseconds is how long the node has kept this request in its queue.
+	WaitNanoseconds int64 `protobuf:"varint,4,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreditResponse) Reset() {
@@ -336,6 +338,13 @@ func (x *CreditResponse) GetPressure() *Pressure {
 		return x.Pressure
 	}
 	return nil
+}
+
+func (x *CreditResponse) GetWaitNanoseconds() int64 {
+	if x != nil {
+		return x.WaitNanoseconds
+	}
+	return 0
 }
 
 // CreditClaim accompanies the bytes of a transfer.
@@ -554,12 +563,13 @@ const file_internal_net_wire_credit_proto_rawDesc = "" +
 	"\ris_background\x18\x03 \x01(\bR\fisBackground\x120\n" +
 	"\x14max_wait_nanoseconds\x18\x04 \x01(\x03R\x12maxWaitNanoseconds\x12\x17\n" +
 	"\apart_id\x18\x05 \x01(\fR\x06partId\x12%\n" +
-	"\x0eopen_sequences\x18\x06 \x03(\x04R\ropenSequences\"\x85\x01\n" +
+	"\x0eopen_sequences\x18\x06 \x03(\x04R\ropenSequences\"\xb0\x01\n" +
 	"\x0eCreditResponse\x12\x1d\n" +
 	"\n" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12!\n" +
 	"\fhas_advanced\x18\x02 \x01(\bR\vhasAdvanced\x121\n" +
-	"\bpressure\x18\x03 \x01(\v2\x15.nereid.wire.PressureR\bpressure\"W\n" +
+	"\bpressure\x18\x03 \x01(\v2\x15.nereid.wire.PressureR\bpressure\x12)\n" +
+	"\x10wait_nanoseconds\x18\x04 \x01(\x03R\x0fwaitNanoseconds\"W\n" +
 	"\vCreditClaim\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.nereid.wire.CreditIDR\x02id\x12!\n" +
 	"\fdemand_bytes\x18\x02 \x01(\x03R\vdemandBytes\"k\n" +

@@ -95,6 +95,7 @@ func (m *CreditResponse) CloneVT() *CreditResponse {
 	r.IsGranted = m.IsGranted
 	r.HasAdvanced = m.HasAdvanced
 	r.Pressure = m.Pressure.CloneVT()
+	r.WaitNanoseconds = m.WaitNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -392,6 +393,11 @@ func (m *CreditResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitNanoseconds))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Pressure != nil {
 		size, err := m.Pressure.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -681,6 +687,9 @@ func (m *CreditResponse) SizeVT() (n int) {
 	if m.Pressure != nil {
 		l = m.Pressure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WaitNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1293,6 +1302,25 @@ func (m *CreditResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitNanoseconds", wireType)
+			}
+			m.WaitNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
