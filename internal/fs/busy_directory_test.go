@@ -70,3 +70,26 @@ func TestFileOfAnotherClientLeavesADirectoryWithManyStreams(t *testing.T) {
 		assert.True(t, isWithDirectory(others[0].openFile("/last"), fs.RootInode))
 	})
 }
+
+func TestLargeWritesMakeADirectoryBusyUnlessTheyBeginTheirFiles(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const streamCount, lateFileCount = 32, 4 // One of two consecutive counts has at least half of the streams.
+		writer, data := cluster.openClient(), makeRandomBytes(1, 129<<10)
+		countSpreadFiles := func(offset int64) (spreadCount int) {
+			for index := range streamCount {
+				file := writer.openFile(fmt.Sprint("/stream", offset, "-", index))
+				require.NoError(t, writeAt(t, file, data, offset))
+				require.NoError(t, file.Close(t.Context()))
+			}
+			for index := range lateFileCount {
+				time.Sleep(300 * time.Millisecond)
+				if !isWithDirectory(writer.openFile(fmt.Sprint("/late", offset, "-", index)), fs.RootInode) {
+					spreadCount++
+				}
+			}
+			return spreadCount
+		}
+		assert.Zero(t, countSpreadFiles(0))
+		assert.NotZero(t, countSpreadFiles(schema.ChunkSize))
+	})
+}

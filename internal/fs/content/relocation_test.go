@@ -76,15 +76,19 @@ func (f *fixture) findSeparateStripe() (offset int64, nodeIndexes []int) {
 	}
 }
 
+func (f *fixture) waitUntilRoutesNameLeaders() {
+	f.cluster.WaitUntil("every route names its leader", func() bool {
+		return !slices.ContainsFunc(f.cluster.ListAddresses(), func(address string) bool {
+			response := &wire.LocateResponse{}
+			_, err := f.cluster.Admin.Call(f.ctx, address, kvclient.MethodLocate, &wire.LocateRequest{}, response, nil)
+			return err != nil || slices.ContainsFunc(response.Routes, func(route *wire.Route) bool { return route.LeaderNodeId == 0 })
+		})
+	})
+}
+
 func TestHealthyClusterRelocatesNothing(t *testing.T) {
 	runWithWideFixture(t, wideCluster, func(t *testing.T, f *fixture) {
-		f.cluster.WaitUntil("every route names its leader", func() bool {
-			return !slices.ContainsFunc(f.cluster.ListAddresses(), func(address string) bool {
-				response := &wire.LocateResponse{}
-				_, err := f.cluster.Admin.Call(f.ctx, address, kvclient.MethodLocate, &wire.LocateRequest{}, response, nil)
-				return err != nil || slices.ContainsFunc(response.Routes, func(route *wire.Route) bool { return route.LeaderNodeId == 0 })
-			})
-		})
+		f.waitUntilRoutesNameLeaders()
 		require.NoError(t, f.writeStripes(f.generateBytes(content.MinCodedLength)))
 		require.NoError(t, f.writeStripes(f.generateBytes(kibibyte)))
 		assert.Equal(t, content.StagedBytes{Coded: stripeCount * content.MinCodedLength, Replicated: stripeCount * kibibyte}, f.store.GetStagedBytes())

@@ -26,7 +26,7 @@ func (b *busyLocalities) observeResponse(group uint64, response *wire.RangeRespo
 	}
 }
 
-// IsLocalityBusy reports whether a node has recently had many write delegations in the groups that always share a range with group.
+// IsLocalityBusy reports whether a node has recently had many streams of writes in the groups that always share a range with group.
 func (r Router) IsLocalityBusy(group uint64) bool {
 	_, isBusy := r.client.busyLocalities.localities.Load(group >> wire.LocalityBits)
 	return isBusy

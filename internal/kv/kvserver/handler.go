@@ -112,6 +112,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		}
 		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
 			r.reservations.releaseAfterCommit(body.Transaction)
+			s.busyLocalities.observeCommit(body.Transaction)
 			response.ReadResults = r.leaseAfterCommit(ctx, body.Transaction.Id, request.LeasedReads)
 			response.PendingChanges = r.publishChanges(ctx, body.Transaction, response.Outcome)
 		}

@@ -91,7 +91,7 @@ func (s *Store) runLogSweeps(ctx context.Context) {
 	sweeper := &logSweeper{store: s}
 	for clock.Sleep(ctx, sweepInterval) {
 		s.payloads.SetPromisedBytes(s.space.delegations.recountDelegations(s.listDelegations))
-		s.busyLocalities.countDelegations(s.listDelegations())
+		s.busyLocalities.countStreams(s.listDelegations())
 		sweeper.dropClosedLogs()
 		sweeper.endOverdueLogs()
 	}
