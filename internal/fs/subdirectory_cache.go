@@ -26,7 +26,7 @@ const (
 // A lease on each entry would make a directory near the root serve a request for most
 // calls of all clients. With this cache it serves one per client and lease. See journal/design/metadata-scale.md.
 type subdirectoryCache struct {
-	mutex       sync.Mutex
+	mutex       sync.RWMutex
 	directories map[uint64]*cachedDirectory
 	count       int
 }
@@ -42,8 +42,8 @@ type cachedDirectory struct {
 
 // findEntry returns the entry with key as of version, or nil.
 func (c *subdirectoryCache) findEntry(directory uint64, key []byte) (entry *wire.Value, version int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	if cached := c.directories[directory]; cached != nil {
 		return cached.entries[string(key)], cached.version
 	}

@@ -38,7 +38,7 @@ type cacheEntry struct {
 
 // leaseCache holds the results that a leader has promised to recall before they change.
 type leaseCache struct {
-	mutex     sync.Mutex
+	mutex     sync.RWMutex
 	entries   map[cacheKey]*cacheEntry
 	sizeBytes int
 	purgeTime clock.Instant
@@ -87,8 +87,8 @@ func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*w
 }
 
 func (c *leaseCache) findValues(group uint64, values []*wire.Value, keys [][]byte) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	now := clock.Now()
 	for index, key := range keys {
 		if entry := c.entries[cacheKey{group, string(key)}]; entry != nil && now.Before(entry.expiry) {
@@ -193,8 +193,8 @@ func (c *leaseCache) findLease(key cacheKey) (*wire.Value, clock.Instant) {
 	if c == nil {
 		return nil, clock.Instant{}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	if entry := c.entries[key]; entry != nil && entry.result.GetDelegationId() == nil {
 		return entry.result.GetValue(), entry.expiry
 	}

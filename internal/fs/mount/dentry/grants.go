@@ -172,8 +172,8 @@ func (t *Table) stopGrants(n *Node) {
 
 // findLastGrant returns the node that has got the last grant of name, or nil if that was among the first grantCount of the table.
 func (t *Table) findLastGrant(name nodeName, grantCount uint64) *Node {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
 	if granted := t.lastGrantedNodes[name]; granted != nil && granted.grant.sequence > grantCount {
 		return granted
 	}
@@ -182,8 +182,8 @@ func (t *Table) findLastGrant(name nodeName, grantCount uint64) *Node {
 
 // getGrantParentID returns the directory from which a walk may enter n without a LOOKUP, or 0.
 func (t *Table) getGrantParentID(n *Node) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
 	return n.grant.name.parentID
 }
 

@@ -88,7 +88,7 @@ type Table struct {
 	grants      *entrygrant.Table
 	grantCount  atomic.Uint64
 
-	mutex sync.Mutex
+	mutex sync.RWMutex
 	nodes map[uint64]*Node
 	// bindings[name].name == name.
 	bindings map[nodeName]*Node
@@ -123,22 +123,22 @@ func NewTable(newState func(*Node) any, retainInode func(inode uint64) (release 
 
 // FindNode returns the node with id, or nil.
 func (t *Table) FindNode(id uint64) *Node {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
 	return t.nodes[id]
 }
 
 // findParent returns the directory in which n was last bound, or nil.
 func (t *Table) findParent(n *Node) *Node {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
 	return t.nodes[n.name.parentID]
 }
 
 // getName returns the name to which n was last bound.
 func (t *Table) getName(n *Node) nodeName {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
 	return n.name
 }
 
@@ -150,8 +150,8 @@ func (t *Table) FindChild(location Location) *Node { return t.findBinding(locati
 
 // findBinding returns the node that name was last bound to, or nil.
 func (t *Table) findBinding(name nodeName) *Node {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
 	return t.bindings[name]
 }
 
@@ -248,8 +248,8 @@ func (t *Table) insertLocked(n *Node) {
 
 // HasNode reports whether the table has a node of inode.
 func (t *Table) HasNode(inode uint64) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
 	return t.nodeCounts[inode] > 0
 }
 

@@ -39,6 +39,10 @@ type grant struct {
 	endTime        time.Duration
 }
 
+func (g *grant) hasEnded(now time.Duration) bool {
+	return len(g.pendingReplies) == 0 && g.endTime <= now
+}
+
 type directory struct {
 	grants            []*grant
 	suspensionEndTime time.Duration
@@ -48,7 +52,7 @@ type directory struct {
 type Table struct {
 	readClock func() time.Duration
 
-	mutex       sync.Mutex
+	mutex       sync.RWMutex
 	directories map[uint64]*directory
 	// pendingGrants has the grant of each pending reply, by thread ID. A thread has at most one pending reply.
 	pendingGrants map[uint32]*grant
@@ -80,6 +84,12 @@ func (t *Table) AddGrant(entry Entry, threadID uint32) bool {
 
 // RecordRequest confirms the pending reply of threadID, which has sent another synchronous request.
 func (t *Table) RecordRequest(threadID uint32) {
+	t.mutex.RLock()
+	isPending := t.pendingGrants[threadID] != nil
+	t.mutex.RUnlock()
+	if !isPending {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.confirmThreadLocked(threadID)
@@ -104,10 +114,17 @@ func (t *Table) confirmThreadLocked(threadID uint32) {
 
 // AppendGrants appends to entries those that the kernel may use in directoryID.
 func (t *Table) AppendGrants(entries []Entry, directoryID uint64) []Entry {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, granted := range t.listGrantsLocked(directoryID) {
-		entries = append(entries, granted.entry)
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	parent := t.directories[directoryID]
+	if parent == nil {
+		return entries
+	}
+	now := t.readClock()
+	for _, granted := range parent.grants {
+		if !granted.hasEnded(now) {
+			entries = append(entries, granted.entry)
+		}
 	}
 	return entries
 }
@@ -166,6 +183,6 @@ func (t *Table) listGrantsLocked(directoryID uint64) []*grant {
 		return nil
 	}
 	now := t.readClock()
-	parent.grants = slices.DeleteFunc(parent.grants, func(granted *grant) bool { return len(granted.pendingReplies) == 0 && granted.endTime <= now })
+	parent.grants = slices.DeleteFunc(parent.grants, func(granted *grant) bool { return granted.hasEnded(now) })
 	return parent.grants
 }
