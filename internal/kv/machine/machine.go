@@ -61,6 +61,8 @@ type Machine struct {
 	// cache and outcomes only spare engine lookups.
 	cache    atomic.Pointer[mvcc.Cache]
 	outcomes outcomeFilter
+	// prefetched holds the commands that Apply is about to get. Only the goroutine that applies uses it.
+	prefetched []decodedCommand
 	// logs mirrors the rows of storage.TableLock that are keys of logs.
 	logs map[wire.LogKey]*wire.LockRow
 }
@@ -104,9 +106,8 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 // Apply evaluates one wire.Command and returns a *Result. An error stops the node. It means that
 // the replica's storage failed, or that the command is of a later version and has had no effect here.
 func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, encodedCommand []byte) (any, error) {
-	// The keys and data of command alias the log entry, which is immutable.
-	command := &wire.Command{}
-	if err := cmp.Or(command.UnmarshalVTUnsafe(encodedCommand), wire.CheckKnown(command)); err != nil {
+	command, err := m.takeCommand(encodedCommand)
+	if err != nil {
 		return nil, fmt.Errorf("decode a command of range %016x: %w", descriptor.RangeId, err)
 	}
 	m.descriptor = descriptor

@@ -21,6 +21,7 @@ const (
 // applyEntries handles a MsgStorageApply. The entries are durable in the log, so
 // their effects are not synced: a restart applies them again.
 func (r *Replica) applyEntries(message *raftpb.Message) error {
+	r.prefetchEntries(message.Entries)
 	for entries := message.Entries; len(entries) > 0; {
 		commandCount, change, err := r.applyCommands(entries)
 		if err == nil && change != nil {
