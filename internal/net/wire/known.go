@@ -38,12 +38,23 @@ func checkPointer(pointer reflect.Value) error {
 	if !pointer.IsValid() || pointer.IsNil() {
 		return nil
 	}
-	checks, isCached := fieldChecksByType.Load(pointer.Type())
+	return checkFields(pointer, getFieldChecks(pointer.Type()))
+}
+
+func getFieldChecks(pointerType reflect.Type) []fieldCheck {
+	checks, isCached := fieldChecksByType.Load(pointerType)
 	if !isCached {
-		checks, _ = fieldChecksByType.LoadOrStore(pointer.Type(), buildFieldChecks(pointer.Type()))
+		checks, _ = fieldChecksByType.LoadOrStore(pointerType, buildFieldChecks(pointerType))
+	}
+	return checks.([]fieldCheck)
+}
+
+func checkFields(pointer reflect.Value, checks []fieldCheck) error {
+	if pointer.IsNil() {
+		return nil
 	}
 	fields := pointer.Elem()
-	for _, field := range checks.([]fieldCheck) {
+	for _, field := range checks {
 		if err := field.check(fields.Field(field.fieldIndex)); err != nil {
 			return err
 		}
@@ -71,7 +82,9 @@ func buildValueCheck(valueType reflect.Type) func(reflect.Value) error {
 	switch valueType.Kind() {
 	case reflect.Pointer:
 		if valueType.Elem().Kind() == reflect.Struct {
-			return checkPointer
+			// A message can contain itself, so its checks are built at the first use.
+			getChecks := sync.OnceValue(func() []fieldCheck { return getFieldChecks(valueType) })
+			return func(pointer reflect.Value) error { return checkFields(pointer, getChecks()) }
 		}
 		if check := buildValueCheck(valueType.Elem()); check != nil {
 			return func(optional reflect.Value) error {
