@@ -30,7 +30,7 @@ var (
 	MethodExecuteBulk = rpc.Method{ID: 2, Name: "execute bulk", Class: rpc.ClassBulk, MaxRequestBytes: maxRequestBytes}
 	MethodLocate      = rpc.Method{ID: 3, Name: "locate", Class: rpc.ClassRequest, CallWeight: locateCallWeight}
 	MethodGetSpace    = rpc.Method{ID: 4, Name: "get space", Class: rpc.ClassRequest}
-	MethodPollRecalls = rpc.Method{ID: 5, Name: "poll recalls", Class: rpc.ClassRequest}
+	MethodPollRecalls = rpc.Method{ID: 5, Name: "poll recalls", Class: rpc.ClassRequest, IsLongPoll: true, IsOnePerClient: true}
 	MethodWatch       = rpc.Method{ID: 6, Name: "watch", Class: rpc.ClassRequest, IsLongPoll: true, MaxRequestBytes: maxRequestBytes}
 )
 

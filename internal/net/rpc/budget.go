@@ -53,7 +53,7 @@ func newClassBudgets(maxMessageBytes int64) (budgets [classCount]*classBudget) {
 }
 
 func (b *classBudget) getLimiter(method Method) *callLimiter {
-	if method.IsLongPoll {
+	if method.IsLongPoll && !method.IsOnePerClient {
 		return &b.longPolls
 	}
 	return &b.calls
