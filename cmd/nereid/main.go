@@ -64,6 +64,8 @@ func newRootCommand() *cobra.Command {
 		newFsckCommand(),
 		newSnapshotCommand(),
 		newACLCommand(),
+		newQuotaCommand(),
+		newUsageCommand(),
 		newCopyCommand(),
 		newRemoveCommand(),
 		newWriteCommand(),

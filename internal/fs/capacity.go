@@ -1,6 +1,12 @@
 package fs
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// quotaReadTimeout keeps df from waiting for the end of an outage.
+const quotaReadTimeout = 3 * time.Second
 
 // bytesPerInode converts the available space of the cluster to a number of inodes. The rows of an empty file need less.
 const bytesPerInode = 1 << 10
@@ -12,6 +18,7 @@ type Capacity struct {
 }
 
 // GetCapacity returns the limits of the project of inode, and for each limit that it lacks, the numbers of the cluster.
+// The latter need no majority, and replace a quota that is unavailable.
 func (f *FileSystem) GetCapacity(ctx context.Context, inode uint64) (Capacity, error) {
 	space, err := f.GetSpace(ctx)
 	if err != nil {
@@ -21,7 +28,9 @@ func (f *FileSystem) GetCapacity(ctx context.Context, inode uint64) (Capacity, e
 		CapacityBytes: space.CapacityBytes, UsedBytes: space.UsedBytes, AvailableBytes: space.AvailableBytes,
 		MaxInodeCount: space.InodeCount + space.AvailableBytes/bytesPerInode, AvailableInodeCount: space.AvailableBytes / bytesPerInode,
 	}
-	quota, err := f.findQuota(ctx, inode)
+	ctx, cancel := context.WithTimeout(ctx, quotaReadTimeout)
+	defer cancel()
+	quota, _ := f.findQuota(ctx, inode)
 	if quota.GetMaxByteCount() > 0 {
 		capacity.CapacityBytes, capacity.UsedBytes = uint64(quota.MaxByteCount), uint64(quota.ByteCount)
 		capacity.AvailableBytes = min(capacity.AvailableBytes, uint64(max(quota.MaxByteCount-quota.ByteCount, 0)))
@@ -29,5 +38,5 @@ func (f *FileSystem) GetCapacity(ctx context.Context, inode uint64) (Capacity, e
 	if quota.GetMaxInodeCount() > 0 {
 		capacity.MaxInodeCount, capacity.AvailableInodeCount = uint64(quota.MaxInodeCount), uint64(max(quota.MaxInodeCount-quota.InodeCount, 0))
 	}
-	return capacity, err
+	return capacity, nil
 }

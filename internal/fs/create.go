@@ -122,6 +122,9 @@ func (a *attempt) addInode(credentials Credentials, directory, template accessRe
 	if err := credentials.checkPermission(directory, MayWrite); err != nil {
 		return accessRecord{}, err
 	}
+	if err := a.limits.checkInodeLimit(directory.project); err != nil {
+		return accessRecord{}, err
+	}
 	if err := a.requireUnusedInode(template.inode); err != nil {
 		return accessRecord{}, err
 	}

@@ -138,6 +138,9 @@ func (a *attempt) addImportedInode(credentials Credentials, directory accessReco
 	}
 	a.putAccess(access)
 	a.chargeOwner(access, credentials.UserID)
+	if err := a.limits.checkByteLimit(access.project); err != nil && len(imported.DataByOffset) > 0 {
+		return access, err
+	}
 	for offset, data := range imported.DataByOffset {
 		extent := &wire.Extent{Offset: offset, Length: int64(len(data)), Data: data}
 		a.addMutations(kvclient.WriteExtent(inode, schema.StatKey(), &wire.WriteExtent{Mode: wire.WriteExtent_AT_OFFSET, Extent: extent}))

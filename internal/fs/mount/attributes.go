@@ -128,8 +128,8 @@ func decodeChanges(input *fuse.SetAttrIn) fs.AttributeChanges {
 }
 
 func (s *server) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	return s.serveNode(header, func(ctx context.Context, _ *node) error {
-		space, err := s.fileSystem.GetSpace(ctx)
+	return s.serveNode(header, func(ctx context.Context, target *node) error {
+		space, err := s.fileSystem.GetCapacity(ctx, target.Inode)
 		if err != nil {
 			return err
 		}
@@ -137,6 +137,8 @@ func (s *server) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.Stat
 			Blocks:  space.CapacityBytes / spaceBlockLength,
 			Bfree:   (space.CapacityBytes - min(space.UsedBytes, space.CapacityBytes)) / spaceBlockLength,
 			Bavail:  space.AvailableBytes / spaceBlockLength,
+			Files:   space.MaxInodeCount,
+			Ffree:   space.AvailableInodeCount,
 			Bsize:   spaceBlockLength,
 			Frsize:  spaceBlockLength,
 			NameLen: fs.MaxNameLength,

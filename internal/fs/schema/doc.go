@@ -7,9 +7,13 @@
 //
 //	group            key                  value
 //	---------------  -------------------  ------------------------------------------
+//	wire.QuotaGroup  q project            limits, usage and path of a project
 //	CounterGroup     a                    exists once ACLs are enabled
 //	                 i                    the number of inode counters allocated
+//	                 u                    changes with each correction of the usage
 //	EpochGroup       e *                  the current and the safe reclamation epoch
+//	                 q                    the projects that have reached a limit
+//	ConversionGroup  c project directory  a directory whose entries may lack its project
 //	session shard    h session            heartbeat; exists while the session is live
 //	                 i session inode      index of the session's pins
 //	                 w session owner ...  a call that waits for a record lock while its owner holds one

@@ -138,6 +138,8 @@ func TestEveryStoredFormatIsReadable(t *testing.T) {
 			waitUntil(t, "the orphan is reclaimed", func() bool {
 				return strings.Contains(c.runClient("fsck"), fmt.Sprintf("Checked %d inodes", len(inodes)))
 			})
+			waitUntil(t, "the files are counted", func() bool { return !c.getUsage().IsCounting })
+			waitUntil(t, "the counters have every inode", func() bool { return c.getUsage().InodeCount == len(inodes) })
 			c.assertHandoff(0, 1)
 			for range codingNodeCount - len(c.getStatus().Nodes) {
 				c.control("add-node")

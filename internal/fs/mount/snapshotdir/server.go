@@ -103,6 +103,8 @@ func findHandle[Handle any](s *Server, handleID uint64) *Handle {
 }
 
 func (s *Server) StatFs(cancel <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	header.NodeId = fuse.FUSE_ROOT_ID // All nodes have the same space.
+	if !s.isLive(header.NodeId) {
+		header.NodeId = fuse.FUSE_ROOT_ID // No quota counts the files of a snapshot.
+	}
 	return s.live.StatFs(cancel, header, out)
 }
