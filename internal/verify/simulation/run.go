@@ -185,14 +185,14 @@ func (s *simulation) runScenario(seed uint64) {
 	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
 	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
 	s.startCluster(seed)
-	s.createWorkloads(runner.TakesSnapshots(seed))
+	s.createWorkloads(seed)
 	ctx, stopMonitor := context.WithCancel(context.Background())
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	defer stopMonitor()
 	monitor.Go(func() { s.monitorPayloads(ctx) })
 	s.runFaultPhase()
-	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkSnapshots, s.checkRecoding, s.checkFilesystem, s.checkDelegationsEnd, stopMonitor, s.checkLeaks} {
+	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkSnapshots, s.checkRecoding, s.checkUsage, s.checkFilesystem, s.checkDelegationsEnd, stopMonitor, s.checkLeaks} {
 		if !s.t.Failed() {
 			check()
 		}
@@ -225,7 +225,7 @@ func (s *simulation) startCluster(seed uint64) {
 	s.cluster.Network.SetLatency(s.scenario.NetworkLatency/2, s.scenario.NetworkLatency)
 }
 
-func (s *simulation) createWorkloads(takesSnapshots bool) {
+func (s *simulation) createWorkloads(seed uint64) {
 	creator := s.newClient()
 	defer creator.close()
 	for _, kind := range workloadKinds {
@@ -233,7 +233,10 @@ func (s *simulation) createWorkloads(takesSnapshots bool) {
 			s.workloads = append(s.workloads, kind.create(s, creator))
 		}
 	}
-	if takesSnapshots {
+	if seed%projectSeedPeriod == 0 {
+		s.workloads = append(s.workloads, newProjectWorkload(s, creator))
+	}
+	if runner.TakesSnapshots(seed) {
 		s.snapshotWorkload = newSnapshotWorkload(s, creator)
 		s.workloads = append(s.workloads, s.snapshotWorkload)
 	}
