@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/machine"
@@ -29,6 +30,8 @@ type snapshotRequest struct {
 	acceptsStale bool
 	// delegated is nil if every delegation of a header in spans must be revoked.
 	delegated *delegatedReads
+	// reads, if not empty, is all that the caller reads. Its function may then run twice, under the replica's read lock.
+	reads []*wire.Read
 }
 
 // readSnapshot calls read on a state in which no transaction on the spans is
@@ -64,19 +67,26 @@ func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotReque
 		if snapshot != nil {
 			// Closing a snapshot cannot fail.
 			_ = snapshot.Close()
+			snapshot = nil
 		}
 	}
 	defer closeSnapshot()
 	var reader *mvcc.Reader
 	view := func(descriptor *wire.RangeDescriptor) (err error) {
 		closeSnapshot()
-		snapshot, timestamp = r.store.engine.NewSnapshot(), cmp.Or(request.timestamp, r.GetState().Timestamp)
-		if request.timestamp == 0 && !request.acceptsStale {
-			reader = r.GetCache().NewReader(snapshot)
-		} else {
+		timestamp = cmp.Or(request.timestamp, r.GetState().Timestamp)
+		switch conflict, err = r.checkSpans(descriptor, request); {
+		case conflict != nil || err != nil:
+		case request.timestamp != 0 || request.acceptsStale:
+			snapshot = r.store.engine.NewSnapshot()
 			reader = mvcc.NewReader(snapshot, request.timestamp)
+		case r.hasCachedResults(request.reads):
+			reader = r.GetCache().NewReader(r.store.engine)
+			read(reader)
+		default:
+			snapshot = r.store.engine.NewSnapshot()
+			reader = r.GetCache().NewReader(snapshot)
 		}
-		conflict, err = r.checkSpans(descriptor, request)
 		return err
 	}
 	if request.acceptsStale {
@@ -87,9 +97,22 @@ func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotReque
 	if err != nil || conflict != nil {
 		return 0, conflict, err
 	}
-	read(reader)
+	if snapshot != nil {
+		read(reader)
+	}
 	r.store.requestMetrics.readKeyCount.Add(uint64(reader.GetKeyCount()))
 	return timestamp, nil, reader.Err()
+}
+
+// hasCachedResults reports whether reads take less time than a snapshot, which locks the engine and plans its compactions.
+func (r *rangeServer) hasCachedResults(reads []*wire.Read) bool {
+	const maxReadCount = 32
+	needsEngine := func(read *wire.Read) bool {
+		registrationKey := read.GetSubscribe().GetRegistrationKey()
+		return read.Selection != nil && read.GetSubscribe() == nil || !r.GetCache().HasValue(read.Group, read.Key) ||
+			len(registrationKey) > 0 && !r.GetCache().HasValue(read.Group, registrationKey)
+	}
+	return 0 < len(reads) && len(reads) <= maxReadCount && !slices.ContainsFunc(reads, needsEngine)
 }
 
 // checkSpans runs under the replica's read lock.

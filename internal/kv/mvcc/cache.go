@@ -55,6 +55,14 @@ func (c *Cache) NewReader(snapshot engine.Reader) *Reader {
 	return &Reader{source: snapshot, cache: cacheView{Cache: c, writeCount: c.writeCount}}
 }
 
+// HasValue reports whether the cache holds the current value of key, or its absence.
+func (c *Cache) HasValue(group uint64, key []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry, _ := c.findEntryLocked(group, key)
+	return entry.isKnown
+}
+
 // DropUnused frees the keys that have not been used since the previous call.
 func (c *Cache) DropUnused() {
 	c.mutex.Lock()
