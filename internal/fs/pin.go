@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +15,10 @@ import (
 
 // pinConcurrency bounds the pins that one session adds or releases at once.
 const pinConcurrency = 32
+
+// Pin rounds begin at multiples of roundAlignment on the wall clock. The heartbeats that follow
+// them then share their syncs with those of other clients, as far as the clocks agree.
+const roundAlignment = 50 * time.Millisecond
 
 // startPinRound begins to pass epoch, whose read has just ended generation, unless an
 // earlier round is still running. The result is closed when the new round ends.
@@ -37,7 +42,7 @@ func (f *FileSystem) startPinRound(ctx context.Context, epoch int64, generation 
 // runPinRound pins the inodes that have been open since generation or earlier,
 // and releases the pins of closed ones.
 func (f *FileSystem) runPinRound(ctx context.Context, generation uint64) error {
-	if !clock.Sleep(ctx, pinDelay) {
+	if !clock.Sleep(ctx, pinDelay+roundAlignment-time.Duration(time.Now().UnixNano())%roundAlignment) {
 		return ctx.Err()
 	}
 	var workers errgroup.Group
