@@ -32,7 +32,9 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 			result, err = r.runAttempt(ctx, descriptor, transaction)
 		} else {
 			commit := &wire.CommitCommand{RequestId: transaction.Id, Operations: transaction.Operations}
+			r.fairQueue.beginCommit(transaction.Id.GetSenderId())
 			result, err = r.proposeUntilUnlocked(ctx, newCommitCommand(transaction, commit), nil)
+			r.fairQueue.endCommit(transaction.Id.GetSenderId())
 		}
 		if releaseSpace(); err == nil {
 			return result.Outcome, nil

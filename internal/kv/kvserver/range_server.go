@@ -30,6 +30,7 @@ type rangeServer struct {
 	applyHistory readlease.ApplyHistory
 	availability availabilityTracker
 	reservations reservationTable
+	fairQueue    fairQueue
 	load         loadMeter
 	maintenance  maintenanceState
 	markScans    markScanState
