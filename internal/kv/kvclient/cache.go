@@ -38,7 +38,7 @@ type cacheEntry struct {
 
 // leaseCache holds the results that a leader has promised to recall before they change.
 type leaseCache struct {
-	mutex     sync.RWMutex
+	mutex     sync.Mutex
 	entries   map[cacheKey]*cacheEntry
 	sizeBytes int
 	purgeTime clock.Instant
@@ -48,6 +48,8 @@ type leaseCache struct {
 	filters        map[cacheKey]*keyFilter
 	invalidations  invalidationLog
 	expiredWindows *expiredWindows
+	// recent has copies of some entries. Its changes need the mutex.
+	recent recentLeases
 }
 
 func newLeaseCache() *leaseCache {
@@ -87,14 +89,18 @@ func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*w
 }
 
 func (c *leaseCache) findValues(group uint64, values []*wire.Value, keys [][]byte) bool {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+	if c.recent.findValues(group, values, keys) {
+		return true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	now := clock.Now()
 	for index, key := range keys {
 		if entry := c.entries[cacheKey{group, string(key)}]; entry != nil && now.Before(entry.expiry) {
 			if values[index] = entry.result.Value; entry.result.DelegationId != nil {
 				return false
 			}
+			c.recent.addLease(&recentLease{cacheKey{group, string(key)}, entry.result.Value, entry.expiry})
 		} else if values[index] = nil; c.findExcludingFilter(group, key, now) == nil {
 			return false
 		}
@@ -161,6 +167,7 @@ func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.
 	c.sizeBytes += sizeBytes - entry.sizeBytes
 	entry.result, entry.sizeBytes = leased, sizeBytes
 	entry.expiry = getExpiry(result, sendTime)
+	c.recent.deleteLease(cacheKey{read.Group, string(read.Key)})
 }
 
 func getExpiry(result *wire.ReadResult, sendTime clock.Instant) clock.Instant {
@@ -171,6 +178,7 @@ func (c *leaseCache) deleteEntry(key cacheKey) {
 	if entry := c.entries[key]; entry != nil {
 		c.sizeBytes -= entry.sizeBytes
 		delete(c.entries, key)
+		c.recent.deleteLease(key)
 	}
 }
 
@@ -193,8 +201,8 @@ func (c *leaseCache) findLease(key cacheKey) (*wire.Value, clock.Instant) {
 	if c == nil {
 		return nil, clock.Instant{}
 	}
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if entry := c.entries[key]; entry != nil && entry.result.GetDelegationId() == nil {
 		return entry.result.GetValue(), entry.expiry
 	}

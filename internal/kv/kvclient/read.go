@@ -57,8 +57,8 @@ func (c *Client) HasKeyFilter(group uint64, key []byte) bool {
 	if c.cache == nil {
 		return false
 	}
-	c.cache.mutex.RLock()
-	defer c.cache.mutex.RUnlock()
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
 	filter := c.cache.findFilter(group, key)
 	return filter != nil && clock.Now().Before(filter.expiry)
 }
