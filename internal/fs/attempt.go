@@ -50,8 +50,10 @@ type attempt struct {
 	*transactor
 	// allowsSpeculation is true only in the first attempt of a call.
 	allowsSpeculation bool
-	values            map[storeKey]*loadedValue
-	readCount         int
+	// changesImmutability exempts the attempt from requireMutableInodes.
+	changesImmutability bool
+	values              map[storeKey]*loadedValue
+	readCount           int
 	// snapshots holds the source of the value behind each of checks.
 	snapshots []snapshotID
 	checks    []*wire.Operation
@@ -81,6 +83,7 @@ func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, pla
 	defer cancel()
 	contention := contention{startTime: time.Now()}
 	defer func() { contention.reservation.Release() }()
+	var hasMisjudgedFlag bool
 	for attemptIndex := 0; ; attemptIndex++ {
 		if err := contention.prepareAttempt(ctx, t.kv, attemptIndex); err != nil {
 			return nil, err
@@ -90,12 +93,16 @@ func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, pla
 			values: map[storeKey]*loadedValue{},
 		}
 		planError := plan(current)
+		if planError == nil {
+			planError = current.requireMutableInodes(hasMisjudgedFlag)
+		}
 		if planError == nil && len(current.mutations) > 0 {
 			outcome, err := current.commitMutations(anchorGroup, contention.reservation.GetID())
 			failure, isConflict := errors.AsType[*kvclient.ConditionError](err)
 			if !isConflict {
 				return outcome, err
 			}
+			hasMisjudgedFlag = hasMisjudgedFlag || current.isFlagCheck(failure.OperationIndex)
 			contention.contested = current.findContestedCheck(anchorGroup, failure)
 			continue
 		}

@@ -32,6 +32,8 @@ type Attributes struct {
 	ModifyTime time.Time
 	ChangeTime time.Time
 	BirthTime  time.Time
+	// IsImmutable is the flag of FileSystem.SetImmutable.
+	IsImmutable bool
 	// Version differs after any change to the inode. See FileSystem.WatchInode.
 	Version int64
 }
@@ -49,11 +51,12 @@ const permissionMask = 0o7777
 
 // accessRecord is the decoded value of an inode's access key.
 type accessRecord struct {
-	inode   uint64
-	mode    uint32
-	userID  uint32
-	groupID uint32
-	device  uint32
+	inode       uint64
+	mode        uint32
+	userID      uint32
+	groupID     uint32
+	device      uint32
+	isImmutable bool
 	// parent is 0 unless the inode is a directory that has not been removed.
 	parent uint64
 	target string
@@ -76,6 +79,7 @@ func decodeAccess(inode uint64, value *wire.Value) accessRecord {
 		parent:  uint64(value.GetField(schema.AccessFieldParent)),
 
 		project:      uint64(value.GetField(schema.AccessFieldProject)),
+		isImmutable:  value.GetField(schema.AccessFieldIsImmutable) != 0,
 		conversionID: value.GetField(schema.AccessFieldConversionID),
 	}
 	if access.getType() == syscall.S_IFLNK {
@@ -95,6 +99,9 @@ func (r accessRecord) encode() *wire.Value {
 	fields[schema.AccessFieldGroupID] = int64(r.groupID)
 	fields[schema.AccessFieldDevice] = int64(r.device)
 	fields[schema.AccessFieldParent] = int64(r.parent)
+	if r.isImmutable {
+		fields[schema.AccessFieldIsImmutable] = 1
+	}
 	fields[schema.AccessFieldProject] = int64(r.project)
 	fields[schema.AccessFieldConversionID] = r.conversionID
 	return &wire.Value{Fields: fields, Data: append(r.acls.encode(), r.target...)}
@@ -132,6 +139,7 @@ func makeAttributes(access accessRecord, stat *wire.Value) *Attributes {
 		ModifyTime:     time.Unix(0, stat.GetField(schema.StatFieldModifyTime)),
 		ChangeTime:     time.Unix(0, stat.GetField(schema.StatFieldChangeTime)),
 		BirthTime:      time.Unix(0, stat.GetField(schema.StatFieldBirthTime)),
+		IsImmutable:    access.isImmutable,
 		Version:        stat.GetTimestamp(),
 	}
 	if attributes.IsSymlink() {

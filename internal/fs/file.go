@@ -33,6 +33,8 @@ type File struct {
 	isClosed    atomic.Bool
 	// fenceSessionID, if not nil, replaces the session of the file's own locks. See fenceByHolders.
 	fenceSessionID *uint64
+	// sealedChangeTime is 0 before Seal.
+	sealedChangeTime int64
 }
 
 // newFile adds a handle to the open table. It must precede the read or the
@@ -63,6 +65,7 @@ func (file *File) Close(ctx context.Context) error {
 	}
 	defer file.fileSystem.openTable.removeHandle(file.open)
 	_ = file.Flush(ctx) // The file is closed.
+	file.unseal(ctx)
 	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file })
 }
 
@@ -123,6 +126,10 @@ func (file *File) OpenView(ctx context.Context, offset, length int64) (*View, er
 	}
 	view, err := file.reader.OpenView(ctx, offset, length)
 	if err != nil {
+		return nil, err
+	}
+	if err := file.checkSeal(view); err != nil {
+		view.Close()
 		return nil, err
 	}
 	return &View{view}, nil
@@ -246,13 +253,16 @@ func (file *File) Allocate(ctx context.Context, credentials Credentials, mode ui
 		changes = append(changes, kvclient.RaiseField(wire.ExtentFieldLength, offset+length))
 	}
 	return file.changeBytes(ctx, credentials, 1, func(writeOperations []*wire.Operation) error {
-		operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0)).WithReturnedValue()}
+		operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0), content.RequireMutable()).WithReturnedValue()}
 		operations = append(operations, writeOperations...)
 		if action != 0 {
 			operations = append(operations, content.BuildPunch(inode, offset, offset+length)...)
 		}
 		_, err := file.fileSystem.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: operations})
 		if conditionError, ok := errors.AsType[*kvclient.ConditionError](err); ok && bytes.Equal(operations[conditionError.OperationIndex].Key, schema.StatKey()) {
+			if conditionError.OperationIndex == 0 && conditionError.ConditionIndex > 0 {
+				return newImmutableError(inode)
+			}
 			return newStaleError(inode)
 		}
 		return convertFenceError(err, 1)

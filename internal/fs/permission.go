@@ -142,6 +142,9 @@ func (c Credentials) isPermittedInAnyGroups(access accessRecord, mask uint32) bo
 }
 
 func (c Credentials) checkPermission(access accessRecord, mask uint32) error {
+	if access.isImmutable && mask&MayWrite != 0 {
+		return newImmutableError(access.inode)
+	}
 	if c.isPermittedInAnyGroups(access, mask) {
 		return nil
 	}

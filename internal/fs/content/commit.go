@@ -135,9 +135,9 @@ func (s *staging) completeMutations(mutations []*wire.Operation) (completed []*w
 
 // commitChange reports a failed condition of the caller with an index into callerOperations.
 func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write change, backlogConditions ...*wire.Condition) (*Result, error) {
-	const aliveConditionIndex, sizeConditionIndex = 0, 1
+	const aliveConditionIndex, sizeConditionIndex, mutableConditionIndex = 0, 1, 2
 	touch := buildTouch(write.inode).WithReturnedValue().
-		WithConditions(kvclient.FieldAtMost(wire.ExtentFieldLength, MaxFileSize-write.appendLength)).
+		WithConditions(kvclient.FieldAtMost(wire.ExtentFieldLength, MaxFileSize-write.appendLength), RequireMutable()).
 		WithConditions(backlogConditions...)
 	operations := slices.Concat(write.mutations, []*wire.Operation{touch}, write.callerOperations)
 
@@ -155,6 +155,8 @@ func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write chan
 		return nil, fmt.Errorf("write to inode %#x: %w", write.inode, ErrInodeGone)
 	case failure.ConditionIndex == sizeConditionIndex:
 		return nil, fmt.Errorf("append %d bytes to inode %#x: %w", write.appendLength, write.inode, ErrTooLarge)
+	case failure.ConditionIndex == mutableConditionIndex:
+		return nil, fmt.Errorf("write to inode %#x: %w", write.inode, ErrImmutable)
 	default:
 		return nil, errBacklog
 	}

@@ -1,7 +1,9 @@
 package content
 
 import (
+	"fmt"
 	"math"
+	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -36,6 +38,12 @@ func IsAlive(header *wire.Value) bool {
 func requireAlive() *wire.Condition {
 	return kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0)
 }
+
+// ErrImmutable means that an inode has the immutable flag.
+var ErrImmutable = fmt.Errorf("the immutable flag is set: %w", syscall.EPERM)
+
+// RequireMutable returns a condition that fails for the stat key of an immutable inode.
+func RequireMutable() *wire.Condition { return kvclient.FieldEquals(schema.StatFieldImmutability, 0) }
 
 // buildTouch sets mtime and ctime, on condition that the inode is alive.
 func buildTouch(inode uint64) *wire.Operation {

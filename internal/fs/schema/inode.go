@@ -49,6 +49,8 @@ const (
 	AccessFieldProject
 	// AccessFieldConversionID is random, and not 0, while an entry of a directory may lack the directory's project.
 	AccessFieldConversionID
+	// AccessFieldIsImmutable is 1 while the inode permits no change but that of this field.
+	AccessFieldIsImmutable
 	AccessFieldCount
 )
 
@@ -70,7 +72,15 @@ const (
 	StatFieldProject
 	// StatFieldMaySpanProjects is 1 in a file that had several links when its project changed.
 	StatFieldMaySpanProjects
+	// StatFieldImmutability is 0 without AccessFieldIsImmutable. Otherwise it is Sealable, or the higher ID of an attempt to clear that field.
+	StatFieldImmutability
 )
+
+// Sealable is the StatFieldImmutability with which a pin can get a PinFieldSealedChangeTime.
+const Sealable = 1
+
+// PinFieldSealedChangeTime keeps an inode immutable while it equals its StatFieldChangeTime, and the session of the pin is live.
+const PinFieldSealedChangeTime = 0
 
 // The fields of a directory entry.
 const (
