@@ -25,7 +25,7 @@ func (m *model) planLeaderBalance(refusesLeadership map[uint64]bool) {
 }
 
 func (n *nodeModel) acceptsLeadership(refusesLeadership map[uint64]bool) bool {
-	return n.isServing() && !n.isSaturated && !refusesLeadership[n.id]
+	return n.isServing() && !n.isSaturated && !n.isStraggler && !refusesLeadership[n.id]
 }
 
 // findTransfer returns the best transfer from source with a gain above minGain.

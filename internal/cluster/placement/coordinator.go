@@ -57,8 +57,9 @@ type coordinator struct {
 	// avoidsLeadership is indexed by node ID, and holds the answers to the last poll.
 	avoidsLeadership map[uint64]bool
 
-	// Every node keeps slowness current, as of slownessTime, so that a new coordinator reverses no move.
+	// Every node keeps slowness and stragglers current, as of slownessTime, so that a new coordinator reverses no move.
 	slowness     slownessTable
+	stragglers   stragglerTable
 	slownessTime time.Time
 }
 
@@ -84,6 +85,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 		retryTimes:        map[uint64]time.Time{},
 		transferBackoffs:  map[uint64]transferBackoff{},
 		slowness:          slownessTable{},
+		stragglers:        stragglerTable{},
 		slownessTime:      time.Now(),
 		interval:          baseInterval,
 		results:           make(chan actionResult),
@@ -114,6 +116,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 func (c *coordinator) runRound(ctx context.Context) {
 	members := c.Directory.ListMembers()
 	c.slowness.recordPressure(members, time.Since(c.slownessTime))
+	c.stragglers.recordPressure(members, time.Since(c.slownessTime))
 	c.slownessTime = time.Now()
 	firstLiveIndex := slices.IndexFunc(members, func(member gossip.Member) bool { return member.Liveness == gossip.Live })
 	if members[firstLiveIndex].Record.NodeId != c.NodeID {
@@ -133,6 +136,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 		RunningActions:    c.runningActions,
 		IsDeferred:        map[uint64]bool{},
 		RefusesLeadership: maps.Clone(c.avoidsLeadership),
+		StragglerIDs:      c.stragglers.listStragglers(),
 		ShareReductions:   c.slowness.getShareReductions(),
 	}
 	if hasUnderfilledNode(view) {

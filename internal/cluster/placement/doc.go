@@ -67,6 +67,7 @@
 // replica only if no other node is suitable, and then sends and receives one at a time.
 // None of that delays a range that the next failure could stop. A node that stays
 // saturated while most others are not gives up as much as half of its share (slowness.go).
+// If its processor is the cause, it gives up the leadership of metadata within seconds (straggler.go).
 //
 // # The coded space
 //

@@ -99,7 +99,7 @@ func (e *executor) executeAction(ctx context.Context, replica *replication.Repli
 	switch action.Kind {
 	case wire.PlacementAction_TRANSFER_LEADERSHIP:
 		// A transfer stalls its range for about four round trips.
-		if delay := e.store.GetHost().GetTransferDelay(descriptor, action.TargetNodeId); delay > 0 {
+		if delay := e.store.GetHost().GetTransferDelay(descriptor, action.TargetNodeId); delay > 0 && !action.IsUrgent {
 			return fmt.Errorf("leadership is not balanced while round trips take %v", delay)
 		}
 		return transferLeadership(ctx, replica, action.TargetNodeId)

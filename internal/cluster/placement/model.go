@@ -52,6 +52,7 @@ type nodeModel struct {
 	liveness       gossip.Liveness
 	mode           wire.NodeMode_Value
 	isSaturated    bool
+	isStraggler    bool
 	availableBytes int64
 	// retiredBytes becomes available as the ranges of file bytes regain their voters.
 	retiredBytes int64
@@ -162,6 +163,7 @@ func buildModel(view View) *model {
 		node := m.getNode(member.Record.NodeId)
 		node.domain, node.liveness, node.availableBytes = capacity.GetFailureDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
 		node.retiredBytes, node.isSaturated = int64(member.Record.RetiredBytes), isSaturated(member)
+		node.isStraggler = slices.Contains(view.StragglerIDs, node.id)
 		if node.mode = member.GetMode(); node.isServing() {
 			m.servingNodes, servingRecords = append(m.servingNodes, node), append(servingRecords, member.Record)
 		}

@@ -33,6 +33,8 @@ type View struct {
 	IsDeferred map[uint64]bool
 	// RefusesLeadership is indexed by node ID, and names the nodes that get no leadership for balance.
 	RefusesLeadership map[uint64]bool
+	// StragglerIDs names the nodes that give up the leadership of metadata and system ranges.
+	StragglerIDs []uint64
 	// ShareReductions is indexed by node ID, and holds the fraction of its replicas that a persistently slow node gives up.
 	ShareReductions map[uint64]float64
 }
@@ -52,6 +54,7 @@ func Plan(view View) []Assignment {
 	m.planCoding()
 	m.planDomainSeparation()
 	m.planLoadBalance(view.RefusesLeadership)
+	m.planStragglerRelief(view.RefusesLeadership)
 	for s := range spaceCount {
 		m.planReplicaBalance(s)
 	}

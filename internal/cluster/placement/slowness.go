@@ -25,15 +25,7 @@ type slownessTable map[uint64]time.Duration
 // recordPressure accounts for the elapsed time since the last call.
 func (t slownessTable) recordPressure(members []gossip.Member, elapsed time.Duration) {
 	elapsed = min(elapsed, maxObservationGap)
-	liveCount, saturatedCount := 0, 0
-	for _, member := range members {
-		if member.Liveness == gossip.Live {
-			liveCount++
-		}
-		if isSaturated(member) {
-			saturatedCount++
-		}
-	}
+	liveCount, saturatedCount := countSaturatedMembers(members)
 	hasSpareCapacity := quorum.IsMajority(liveCount-saturatedCount, liveCount)
 	for _, member := range members {
 		switch nodeID := member.Record.NodeId; {
@@ -59,6 +51,18 @@ func (t slownessTable) getShareReductions() map[uint64]float64 {
 		}
 	}
 	return reductions
+}
+
+func countSaturatedMembers(members []gossip.Member) (liveCount, saturatedCount int) {
+	for _, member := range members {
+		if member.Liveness == gossip.Live {
+			liveCount++
+		}
+		if isSaturated(member) {
+			saturatedCount++
+		}
+	}
+	return liveCount, saturatedCount
 }
 
 func isSaturated(member gossip.Member) bool {

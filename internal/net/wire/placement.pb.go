@@ -98,12 +98,14 @@ type PlacementAction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  PlacementAction_Kind   `protobuf:"varint,1,opt,name=kind,proto3,enum=nereid.wire.PlacementAction_Kind" json:"kind,omitempty"`
 	// The leader refuses the action unless its descriptor has the ID and generation of range.
-	Range         *RangeDescriptor `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
-	SourceNodeId  uint64           `protobuf:"fixed64,3,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
-	TargetNodeId  uint64           `protobuf:"fixed64,4,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
-	SplitGroup    uint64           `protobuf:"fixed64,5,opt,name=split_group,json=splitGroup,proto3" json:"split_group,omitempty"`
-	Code          *ErasureCode     `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"`
-	IsSealed      bool             `protobuf:"varint,7,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	Range        *RangeDescriptor `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	SourceNodeId uint64           `protobuf:"fixed64,3,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
+	TargetNodeId uint64           `protobuf:"fixed64,4,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
+	SplitGroup   uint64           `protobuf:"fixed64,5,opt,name=split_group,json=splitGroup,proto3" json:"split_group,omitempty"`
+	Code         *ErasureCode     `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"`
+	IsSealed     bool             `protobuf:"varint,7,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// is_urgent permits a transfer while round trips are slow, because the leader is their cause.
+	IsUrgent      bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *PlacementAction) GetCode() *ErasureCode {
 func (x *PlacementAction) GetIsSealed() bool {
 	if x != nil {
 		return x.IsSealed
+	}
+	return false
+}
+
+func (x *PlacementAction) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
 	}
 	return false
 }
@@ -371,7 +380,7 @@ var File_internal_net_wire_placement_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_placement_proto_rawDesc = "" +
 	"\n" +
-	"!internal/net/wire/placement.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xc3\x03\n" +
+	"!internal/net/wire/placement.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xe0\x03\n" +
 	"\x0fPlacementAction\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.nereid.wire.PlacementAction.KindR\x04kind\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12$\n" +
@@ -380,7 +389,9 @@ const file_internal_net_wire_placement_proto_rawDesc = "" +
 	"\vsplit_group\x18\x05 \x01(\x06R\n" +
 	"splitGroup\x12,\n" +
 	"\x04code\x18\x06 \x01(\v2\x18.nereid.wire.ErasureCodeR\x04code\x12\x1b\n" +
-	"\tis_sealed\x18\a \x01(\bR\bisSealed\"\x8c\x01\n" +
+	"\tis_sealed\x18\a \x01(\bR\bisSealed\x12\x1b\n" +
+	"\tis_urgent\x18\n" +
+	" \x01(\bR\bisUrgent\"\x8c\x01\n" +
 	"\x04Kind\x12\x17\n" +
 	"\x13TRANSFER_LEADERSHIP\x10\x00\x12\x10\n" +
 	"\fMOVE_REPLICA\x10\x01\x12\x0f\n" +

@@ -33,6 +33,7 @@ func (m *PlacementAction) CloneVT() *PlacementAction {
 	r.SplitGroup = m.SplitGroup
 	r.Code = m.Code.CloneVT()
 	r.IsSealed = m.IsSealed
+	r.IsUrgent = m.IsUrgent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -141,6 +142,16 @@ func (m *PlacementAction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUrgent {
+		i--
+		if m.IsUrgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsSealed {
 		i--
@@ -403,6 +414,9 @@ func (m *PlacementAction) SizeVT() (n int) {
 	if m.IsSealed {
 		n += 2
 	}
+	if m.IsUrgent {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -646,6 +660,26 @@ func (m *PlacementAction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUrgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUrgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
