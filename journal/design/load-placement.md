@@ -36,9 +36,15 @@ Nine real nodes on one shared machine ran `bench metadata --files 4000 --directo
 
 That took one split, three moves and one transfer, and none after 151 s. From 61 s on, the ratio stayed between 1.06 and 1.29. The requests remain uneven (4.75, then 3.3 times the median), because the node with the most serves almost only reads, of one range. An earlier run with the first constants, a lower threshold and twice the load took 30 actions in 185 s, and had not quite settled.
 
+## Slow processors
+
+On 60 machines, one node had 163 of 205 slow requests, and kept leading for three minutes. The rules for slow disks and links ignore time with a busy processor, and a saturated node lost replicas only after 5 minutes. Its pressure did name the processor, so `straggler.go` uses that: after 8 s the node gives up its metadata and system ranges. A full link does not count. At most a quarter of the nodes are in that state, because the load may follow the leadership.
+
+Of six real nodes without client load, one was paused for 360 of every 410 ms. Its four metadata ranges had other leaders after 14 s, and none returned. The effect on the longest calls of 60 machines is not measured. Such a node still leads its ranges of file bytes.
+
 ## What remains
 
-- The estimate is the same on every node, so a slow processor leads as much as a fast one.
+- The estimate is the same on every node, so a slow processor leads as much as a fast one until it is saturated.
 - Record logs, chunks and the upkeep of leases outside range requests are not counted.
 - A directory whose files are written is one part, which is more than one inode.
 - Each level of splits takes 25 s of measurement.
