@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +21,7 @@ type mountOptions struct {
 	flags           fusedev.Flags
 	allowSplitCalls bool
 	snapshotName    string
+	subdirectory    string
 	diskCache       diskcache.Config
 }
 
@@ -34,6 +37,10 @@ the process receives SIGINT or SIGTERM.`,
 			if command.Flags().Changed("snapshot") && options.snapshotName == "" {
 				return errors.New("--snapshot is empty")
 			}
+			options.subdirectory = strings.TrimPrefix(options.subdirectory, clusterPrefix)
+			if !strings.HasPrefix(options.subdirectory, "/") {
+				return fmt.Errorf("--subdirectory %q must start with a slash", options.subdirectory)
+			}
 			if options.diskCache.Path == "" && (command.Flags().Changed("cache-directory") || command.Flags().Changed("cache-directory-size")) {
 				return errors.New("--cache-directory is empty or missing")
 			}
@@ -41,6 +48,7 @@ the process receives SIGINT or SIGTERM.`,
 		},
 		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runMount(ctx, options, arguments[0]) }),
 	}
+	command.Flags().StringVar(&options.subdirectory, "subdirectory", "/", "mount the directory at `PATH` in the cluster; this is no security boundary")
 	command.Flags().StringVar(&options.snapshotName, "snapshot", "", "mount the snapshot `NAME`, read-only, instead of the live filesystem")
 	command.Flags().BoolVar(&options.flags.IsReadOnly, "read-only", false, "refuse every change through this mount")
 	command.Flags().BoolVar(&options.flags.ForbidsExecution, "no-exec", false, "refuse to execute programs from this mount")
@@ -80,6 +88,7 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 		FileSystem:      session.FileSystem,
 		MountPoint:      mountPoint,
 		SnapshotName:    options.snapshotName,
+		Subdirectory:    options.subdirectory,
 		Flags:           options.flags,
 		AllowSplitCalls: options.allowSplitCalls,
 		Logger:          daemon.logger,

@@ -11,8 +11,16 @@ import (
 )
 
 // FindDirectoryPath returns the path of a directory from the root. It lists each ancestor, and a concurrent rename can fail it with EAGAIN or outdate the result.
-func (t *transactor) FindDirectoryPath(ctx context.Context, inode uint64) (directoryPath string, _ error) {
-	for inode != RootInode {
+func (t *transactor) FindDirectoryPath(ctx context.Context, inode uint64) (string, error) {
+	return t.FindPathBelow(ctx, RootInode, inode)
+}
+
+// FindPathBelow is FindDirectoryPath from the directory ancestor. It gives ENOENT if inode is not below that.
+func (t *transactor) FindPathBelow(ctx context.Context, ancestor, inode uint64) (directoryPath string, _ error) {
+	for inode != ancestor {
+		if inode == RootInode {
+			return "", fmt.Errorf("directory /%s is not below directory %#x: %w", directoryPath, ancestor, syscall.ENOENT)
+		}
 		value, err := t.kv.Get(ctx, inode, schema.AccessKey())
 		access := decodeAccess(inode, value)
 		if err != nil {

@@ -24,6 +24,8 @@ type Config struct {
 	MountPoint string
 	// SnapshotName, if not empty, selects a snapshot to mount instead of the live filesystem.
 	SnapshotName string
+	// Subdirectory, if not empty, is the path of the directory to mount. The mount keeps that directory if it is renamed.
+	Subdirectory string
 	// Flags are those of the kernel's mount. A snapshot or a read-only FileSystem implies IsReadOnly.
 	Flags fusedev.Flags
 	// AllowSplitCalls serves the callers that the mount cannot inspect, such as those outside its PID namespace,
@@ -44,7 +46,7 @@ type Mount struct {
 // Start mounts the filesystem and returns when it is usable. ctx bounds only the start.
 // The program must begin with RunGuardIfRequested.
 func Start(ctx context.Context, config Config) (*Mount, error) {
-	if err := errors.Join(checkKernel(), CheckPrivileges()); err != nil {
+	if err := CheckPrivileges(); err != nil {
 		return nil, err
 	}
 	return startMount(ctx, config, probeKernel, func(handler fuse.RawFileSystem) fuse.RawFileSystem { return handler })
@@ -66,10 +68,7 @@ func startMount(
 	if err := fusedev.CheckMountPoint(config.MountPoint); err != nil {
 		return nil, err
 	}
-	if _, err := config.FileSystem.GetAttributes(ctx, fs.RootInode); err != nil {
-		return nil, fmt.Errorf("read the root directory: %w", err)
-	}
-	snapshotRoot, err := openSnapshotRoot(ctx, config)
+	rootInode, snapshotRoot, err := findRoot(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -81,8 +80,8 @@ func startMount(
 	if err != nil {
 		return nil, err
 	}
-	if !kernel.RaisesSize {
-		return nil, errors.New("this kernel does not raise a cached file size on FUSE_NOTIFY_STORE, so sendfile and asynchronous reads would end early")
+	if err := kernel.CheckRequirements(); err != nil {
+		return nil, err
 	}
 
 	config.Flags.IsReadOnly = config.Flags.IsReadOnly || config.FileSystem.IsReadOnly() || snapshotRoot != nil
@@ -99,7 +98,7 @@ func startMount(
 		return nil, err
 	}
 	caller.RecordMount(connection.GetDevice())
-	server := newServer(config, connection, gate, kernel)
+	server := newServer(config, connection, gate, kernel, rootInode)
 	server.enforcesACLs = enforcesACLs
 	return startServing(server, server.addSnapshots(wrapHandler(server), snapshotRoot))
 }

@@ -33,8 +33,8 @@ func (n *node) getLocation(name string) dentry.Location {
 }
 
 // openNamespace sets s.nodes and s.resolver.
-func (s *server) openNamespace() {
-	s.nodes = dentry.NewTable(func(entry *dentry.Node) any { return &node{Node: entry} }, s.fileSystem.RetainInode)
+func (s *server) openNamespace(rootInode uint64) {
+	s.nodes = dentry.NewTable(rootInode, func(entry *dentry.Node) any { return &node{Node: entry} }, s.fileSystem.RetainInode)
 	s.resolver = dentry.NewResolver(dentry.Config{
 		Nodes:                 s.nodes,
 		FileSystem:            s.fileSystem,

@@ -84,7 +84,7 @@ type server struct {
 	unenforcedACLCount atomic.Uint64
 }
 
-func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gate, kernel kernelprobe.Behavior) *server {
+func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gate, kernel kernelprobe.Behavior, rootInode uint64) *server {
 	fileSystem, logger, limits := config.FileSystem, config.Logger, chooseRequestLimits(kernel.MaxPageCount)
 	s := &server{
 		RawFileSystem:    fuse.NewDefaultRawFileSystem(),
@@ -99,7 +99,7 @@ func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gat
 		kernel:           kernel,
 		queuedCalls:      newQueuedCalls(),
 	}
-	s.openNamespace()
+	s.openNamespace(rootInode)
 	s.transfers = transfer.NewService(transfer.Config{
 		FileSystem:          fileSystem,
 		Inspector:           s.inspector,

@@ -4,29 +4,12 @@ package mount
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/snapshotdir"
 )
-
-// openSnapshotRoot returns nil for a mount of the live filesystem.
-func openSnapshotRoot(ctx context.Context, config Config) (*snapshotdir.Root, error) {
-	if config.SnapshotName == "" {
-		return nil, nil
-	}
-	snapshot, err := config.FileSystem.OpenSnapshot(ctx, config.SnapshotName)
-	if err != nil {
-		return nil, err
-	}
-	attributes, err := snapshot.GetAttributes(ctx, fs.RootInode)
-	if err != nil {
-		return nil, fmt.Errorf("read the root directory: %w", err)
-	}
-	return &snapshotdir.Root{Snapshot: snapshot, Attributes: attributes}, nil
-}
 
 // addSnapshots returns the handler that serves the snapshots, and passes the other requests to liveHandler. root may be nil.
 func (s *server) addSnapshots(liveHandler fuse.RawFileSystem, root *snapshotdir.Root) fuse.RawFileSystem {

@@ -19,7 +19,7 @@ func (k *submountKeeper) keepFormerChildMounts(ctx context.Context, threadID uin
 	if victim == nil || !victim.IsDirectory() || !k.hasKnownSubmount(victim) {
 		return nil
 	}
-	victimPath, err := k.FileSystem.FindDirectoryPath(ctx, victim.Inode)
+	victimPath, err := k.findDirectoryPath(ctx, victim.Inode)
 	if errno := fs.GetErrno(err); errno == unix.ENOENT {
 		return unix.ESTALE // The kernel repeats its lookup.
 	} else if err != nil {

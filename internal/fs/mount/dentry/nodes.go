@@ -104,7 +104,7 @@ type Table struct {
 }
 
 // NewTable returns a table that has only the root. retainInode is fs.FileSystem.RetainInode.
-func NewTable(newState func(*Node) any, retainInode func(inode uint64) (release func())) *Table {
+func NewTable(rootInode uint64, newState func(*Node) any, retainInode func(inode uint64) (release func())) *Table {
 	t := &Table{
 		newState:         newState,
 		retainInode:      retainInode,
@@ -117,7 +117,7 @@ func NewTable(newState func(*Node) any, retainInode func(inode uint64) (release 
 		nodeCounts:       make(map[uint64]int),
 		lastID:           fuse.FUSE_ROOT_ID - 1,
 	}
-	t.insertLocked(t.newNodeLocked(fs.RootInode, false))
+	t.insertLocked(t.newNodeLocked(rootInode, false))
 	return t
 }
 

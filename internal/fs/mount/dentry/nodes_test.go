@@ -16,7 +16,7 @@ var (
 	secondName = nodeName{fuse.FUSE_ROOT_ID, "second"}
 )
 
-func newTestTable() *Table { return NewTable(func(*Node) any { return nil }, nil) }
+func newTestTable() *Table { return NewTable(fs.RootInode, func(*Node) any { return nil }, nil) }
 
 func TestForgottenDirectoriesKeepTheirIDsOnlyWhileTheyLeadToANode(t *testing.T) {
 	table := newTestTable()

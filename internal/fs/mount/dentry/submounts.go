@@ -204,9 +204,14 @@ func (k *submountKeeper) waitForSubmountMoves(ctx context.Context) {
 	}
 }
 
+// findDirectoryPath returns the current path of a directory from the root of the mount.
+func (k *submountKeeper) findDirectoryPath(ctx context.Context, inode uint64) (string, error) {
+	return k.FileSystem.FindPathBelow(ctx, k.Nodes.FindNode(fuse.FUSE_ROOT_ID).Inode, inode)
+}
+
 // findCurrentPaths returns the path of directory or, if that has been removed, those of its former subdirectories that lead to a mount.
 func (k *submountKeeper) findCurrentPaths(ctx context.Context, directory *Node) (map[*Node]string, error) {
-	path, err := k.FileSystem.FindDirectoryPath(ctx, directory.Inode)
+	path, err := k.findDirectoryPath(ctx, directory.Inode)
 	if errno := fs.GetErrno(err); errno != unix.ENOENT && errno != unix.ESTALE {
 		return map[*Node]string{directory: path}, err
 	}
@@ -265,7 +270,7 @@ func (k *submountKeeper) moveDirectory(ctx context.Context, directory *Node, pat
 			return true
 		}
 		k.Nodes.deleteFormerBinding(directory)
-		currentPath, _ := k.FileSystem.FindDirectoryPath(ctx, directory.Inode)
+		currentPath, _ := k.findDirectoryPath(ctx, directory.Inode)
 		return currentPath != path
 	case <-time.After(moveTimeout): // The caller may hold the lock of a parent.
 		return true

@@ -30,6 +30,7 @@ type fileSystem struct {
 
 	inspectionError atomic.Pointer[error]
 	lastReadLength  atomic.Uint32
+	lastChangeFlags atomic.Uint32
 }
 
 func newFileSystem(connection *fusedev.Connection, inspector *caller.Inspector) *fileSystem {
@@ -53,6 +54,12 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, _ *fuse.InHeader, _ string, out *
 }
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	out.Attr = f.getAttributes(input.NodeId)
+	return fuse.OK
+}
+
+func (f *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	f.lastChangeFlags.Store(input.Valid)
 	out.Attr = f.getAttributes(input.NodeId)
 	return fuse.OK
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -26,14 +27,32 @@ type Behavior struct {
 	AdvancesRingOffset, AdvancesDirectRingOffset bool
 	// RaisesSize reports that Connection.RaiseSize works.
 	RaisesSize bool
+	// MarksPrivilegeRemoval reports that a request says whether it must clear the set-ID bits (FUSE_HANDLE_KILLPRIV_V2).
+	MarksPrivilegeRemoval bool
 	// HasMappingInodes reports that package mapping works.
 	HasMappingInodes bool
 	// DetachesOnLookupError reports that a failed lookup detaches a cached name.
 	DetachesOnLookupError bool
 }
 
+// CheckRequirements names what a mount needs and the kernel lacks. A version number would not tell, because distributions backport.
+func (b Behavior) CheckRequirements() error {
+	switch {
+	case !b.RaisesSize:
+		return errors.New("this kernel does not raise a cached file size on FUSE_NOTIFY_STORE, so sendfile and asynchronous reads would end early")
+	case !b.MarksPrivilegeRemoval:
+		return errors.New("this kernel lacks FUSE_HANDLE_KILLPRIV_V2, so a truncation would keep the set-user-ID bit")
+	default:
+		return nil
+	}
+}
+
 // Run probes the kernel with a connection that asks for maxPageCount pages in a request.
 func Run(maxPageCount int, logger *slog.Logger) (behavior Behavior, _ error) {
+	// fusedev.RunIsolated depends on this call, and so do the probes.
+	if err := unix.CloseRange(math.MaxUint32, math.MaxUint32, 0); err != nil {
+		return behavior, fmt.Errorf("a mount needs close_range: %w", err)
+	}
 	limits := caller.RequestLimits{MaxLength: maxPageCount * os.Getpagesize(), MaxPageCount: maxPageCount}
 	connection, err := fusedev.MountDetached(fusedev.Options{
 		Subtype: fusedev.FilesystemSubtype + "-self-test", MaxRequestLength: limits.MaxLength, MaxPageCount: maxPageCount, Logger: logger,
@@ -77,12 +96,18 @@ func runProbes(served *fileSystem, behavior *Behavior) error {
 	defer unix.Close(descriptor)
 	p := prober{served, descriptor, behavior}
 	// probeRingOffsets needs the cached size that probeSizes leaves, and probeLookupError can remove the name.
-	for _, probe := range []func() error{p.probeInspection, p.probePageCount, p.probeSizes, p.probeRingOffsets, p.probeLookupError} {
+	for _, probe := range []func() error{p.probePrivilegeRemoval, p.probeInspection, p.probePageCount, p.probeSizes, p.probeRingOffsets, p.probeLookupError} {
 		if err := probe(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (p prober) probePrivilegeRemoval() error {
+	err := unix.Fchown(p.descriptor, os.Geteuid(), -1)
+	p.behavior.MarksPrivilegeRemoval = p.served.lastChangeFlags.Load()&fuse.FATTR_KILL_SUIDGID != 0
+	return err
 }
 
 func (p prober) probeInspection() error {
