@@ -5,9 +5,11 @@ TOOLS := bin/tools
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/nereid ./cmd/nereid
 
+# FORMAT is deb or rpm.
+FORMAT := deb
 package: build
-	rm -f dist/*.deb
-	packaging/build.sh bin/nereid dist
+	rm -f dist/*.$(FORMAT)
+	packaging/build.sh bin/nereid dist $(FORMAT)
 
 test:
 	scripts/install-packages.sh

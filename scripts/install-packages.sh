@@ -3,7 +3,7 @@
 set -eu
 
 packages=
-for program in bcftools bwa chromium fio git make python3 rclone restic rsync samtools snakemake spin sqlite3; do
+for program in bcftools bwa chromium fio git make python3 rclone restic rpm rsync samtools snakemake spin sqlite3; do
 	command -v $program >/dev/null || packages="$packages $program"
 done
 # Spin compiles its verifiers, and the acceptance tests compile programs on a mount.

@@ -23,9 +23,18 @@ func extractPackage(t *testing.T) string {
 	return root
 }
 
+func assertRPMHasFiles(t *testing.T, debianRoot string) {
+	directory := t.TempDir()
+	requireSuccess(t, exec.Command("../../../packaging/build.sh", binaryPath, directory, "rpm"))
+	runInDirectory(t, directory+"/root", "cat ../nereid-*.rpm | rpm2archive -n - | tar -x; mv usr/share/zsh/site-functions usr/share/zsh/vendor-completions")
+	const listFiles = `(find . ! -type d -printf '%p %m %l\n'; find . -type f -exec cksum {} +) | sort`
+	assert.Equal(t, runInDirectory(t, debianRoot, listFiles), runInDirectory(t, directory+"/root", listFiles))
+}
+
 func TestPackagedMountHelper(t *testing.T) {
 	t.Parallel()
 	root := extractPackage(t)
+	assertRPMHasFiles(t, root)
 	for _, path := range []string{"lib/systemd/system/nereid-node.service", "lib/systemd/system/nereid-mount@.service", "share/bash-completion/completions/nereid"} {
 		assert.NotEmpty(t, readFile(t, filepath.Join(root, "usr", path)))
 	}
@@ -46,6 +55,11 @@ func TestPackagedMountHelper(t *testing.T) {
 	writeFile(t, filepath.Join(writable, "other"), []byte("other"))
 	assertContent(t, []byte("other"), c.getMountPath(0, "other"))
 	assertFailure(t, newHelperCommand(c.getPath("client.toml"), writable, "rw"), "is busy")
+
+	projectPath := t.TempDir()
+	require.NoError(t, os.MkdirAll(filepath.Join(writable, "project/results"), 0o755))
+	requireSuccess(t, newHelperCommand(c.getPath("client.toml"), projectPath, "subdirectory=/project"))
+	assert.DirExists(t, filepath.Join(projectPath, "results"))
 
 	require.NoError(t, os.WriteFile(filepath.Join(writable, "program"), []byte("#!/bin/sh\n"), 0o755))
 	readOnly, propagatedPath := createSharedMountPoint(t)
