@@ -55,6 +55,6 @@ A follower then makes two syncs for a fragment (`TestSyncOfKeyCoversIndexOfEarli
 
 About half of the CPU time depends on the bytes: TLS and TCP, the kernel's FUSE copies, checksums and the code. The rest is the cost of
 each chunk on six nodes. With one writer, a node was scheduled 145 times for each fragment, a third of that for the runtime's monitor thread.
-Only fewer Raft entries and syncs per byte would reduce that much, as with one reservation for a stripe. That was neither modeled nor built.
+Only fewer Raft entries and syncs per byte would reduce that much, as with one reservation for a stripe. A [later prototype](large-write-cpu.md#reservations-a-redesign-that-gains-little) refuted that guess.
 
 A fragment is still sent only once its chunk is encoded, and written only once it has arrived whole. Slices would need a streaming RPC.
