@@ -667,7 +667,7 @@ type RangeResponse struct {
 	Log *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
 	// last_command is set by a leader. Nothing in the response is later.
 	LastCommand *AppliedCommand `protobuf:"bytes,60,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
-	// is_locality_busy reports many write delegations among the groups that differ from the request's only in their LocalityBits.
+	// is_locality_busy reports many streams of writes among the groups that differ from the request's only in their LocalityBits.
 	IsLocalityBusy bool         `protobuf:"varint,51,opt,name=is_locality_busy,json=isLocalityBusy,proto3" json:"is_locality_busy,omitempty"`
 	Usage          *UsageReport `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields  protoimpl.UnknownFields
