@@ -14,7 +14,8 @@
 //	EpochGroup       e *                  the current and the safe reclamation epoch
 //	                 q                    the projects that have reached a limit
 //	ConversionGroup  c project directory  a directory whose entries may lack its project
-//	session shard    h session            heartbeat; exists while the session is live
+//	                 p                    the safe epoch of the inodes that no session has failed to pin
+//	session shard    h session            heartbeat and client name; exists while the session is live
 //	                 i session inode      index of the session's pins
 //	                 w session owner ...  a call that waits for a record lock while its owner holds one
 //	                 x session *          an ended session whose pins remain
