@@ -2,11 +2,13 @@ package fs_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 )
@@ -19,8 +21,10 @@ func TestClientThatCannotPinDelaysOnlyItsOwnFiles(t *testing.T) {
 		defer fileSystem.Close()
 		stalled := &testClient{FileSystem: fileSystem, t: t, process: process}
 		resumePins := stalled.SuspendPinRounds()
-		listStalledClients := func() []string {
-			return cluster.GetNode(cluster.WaitForLeader(schema.EpochGroup)).GetMaintenanceMetrics().ListStalledClients()
+		formatProblems := func() string {
+			status, err := monitor.GetStatus(t.Context(), cluster.Admin, cluster.ListAddresses())
+			require.NoError(t, err)
+			return fmt.Sprint(status.Problems)
 		}
 
 		var files []*fs.File
@@ -38,12 +42,12 @@ func TestClientThatCannotPinDelaysOnlyItsOwnFiles(t *testing.T) {
 		for _, file := range files {
 			require.Equal(t, "data", string(readAll(t, file)))
 		}
-		require.Equal(t, []string{`"worker:/mnt"`}, listStalledClients())
+		require.Contains(t, formatProblems(), `reclamation_delayed warning 1 client unable to register open files: "worker:/mnt"`)
 
 		require.NoError(t, files[0].Close(t.Context()))
 		require.Less(t, cluster.waitUntilReclaimed(files[0].GetInode()), reclamationBound)
 		resumePins()
-		cluster.WaitUntil("no client is stalled", func() bool { return len(listStalledClients()) == 0 })
+		cluster.WaitUntil("no client is stalled", func() bool { return !strings.Contains(formatProblems(), "reclamation_delayed") })
 		time.Sleep(observationTime)
 		require.Equal(t, "data", string(readAll(t, files[1])))
 	})

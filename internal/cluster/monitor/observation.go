@@ -49,6 +49,8 @@ type Observation struct {
 	LacksSpaceForCopies bool `json:"-"`
 	// SessionCount is the number of connected clients. It is nil while no answering node has counted them.
 	SessionCount *int64 `json:"session_count"`
+	// StalledClients describes the clients that keep failing to pin an open file.
+	StalledClients []string `json:"stalled_clients,omitempty"`
 	// Snapshots is nil before the first snapshot, and while the leader of their catalog does not answer.
 	Snapshots *SnapshotStatus `json:"snapshots,omitempty"`
 	// Usage is nil until the coordinator of the quotas has heard from every metadata range, and while it does not answer.
@@ -194,6 +196,9 @@ func (r *observer) buildObservation(response *wire.ClusterStatusResponse, condit
 		}
 		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
 		status.SessionCount = cmp.Or(status.SessionCount, condition.SessionCount)
+		if clients := condition.GetStalledClients(); clients != nil {
+			status.StalledClients = slices.Sorted(slices.Values(clients))
+		}
 		if catalog := condition.GetSnapshotCatalog(); catalog != nil {
 			status.Snapshots = new(BuildSnapshotStatus(catalog))
 		}

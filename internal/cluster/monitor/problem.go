@@ -212,12 +212,22 @@ func findProblems(status *Status) []Problem {
 	problems = append(problems, findDegradedChunks(status)...)
 	problems = append(problems, findSealedRanges(status)...)
 	problems = append(problems, findSnapshotProblems(status)...)
+	problems = append(problems, findStalledClients(status)...)
 	problems = append(problems, findSharedDomains(status)...)
 	problems = append(problems, lostNodeCheck.buildProblems(status, status.LostAddresses)...)
 	slices.SortStableFunc(problems, func(a, b Problem) int {
 		return slices.Index(severityOrder, a.Severity) - slices.Index(severityOrder, b.Severity)
 	})
 	return problems
+}
+
+func findStalledClients(status *Status) []Problem {
+	if len(status.StalledClients) == 0 {
+		return nil
+	}
+	summary := fmt.Sprintf("%s unable to register open files: %s", FormatCount(len(status.StalledClients), "client"), formatNames(status.StalledClients))
+	action := "If those files or their neighbors are deleted, their space returns late. The log of the client has the cause."
+	return []Problem{{"reclamation_delayed", SeverityWarning, summary, action, []string{}}}
 }
 
 func findUnavailableRanges(status *Status) []Problem {

@@ -33,6 +33,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		PayloadRepairCount:     statistics.RepairCount,
 		HasDamagedChunks:       statistics.CorruptCount > statistics.RepairCount && len(m.store.GetPayloadServer().GetBacklog()) > 0,
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),
+		StalledClients:         m.maintenanceMetrics.ListStalledClients(),
 		Version:                i.config.Version,
 		RepairDelayNanoseconds: int64(i.config.RepairDelay),
 		Scrub:                  i.payloads.GetScrubProgress(),

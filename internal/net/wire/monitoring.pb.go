@@ -168,9 +168,11 @@ type ConditionResponse struct {
 	// snapshot_catalog is set on the node that leads its range, once it exists.
 	SnapshotCatalog *SnapshotCatalog `protobuf:"bytes,80,opt,name=snapshot_catalog,json=snapshotCatalog,proto3" json:"snapshot_catalog,omitempty"`
 	// usage is set on the node that leads the range of the quotas, once every metadata range has reported.
-	Usage         *UsageSummary `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Usage *UsageSummary `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	// stalled_clients describes those that keep failing to pin an open file. It comes with session_count.
+	StalledClients []string `protobuf:"bytes,110,rep,name=stalled_clients,json=stalledClients,proto3" json:"stalled_clients,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -381,6 +383,13 @@ func (x *ConditionResponse) GetSnapshotCatalog() *SnapshotCatalog {
 func (x *ConditionResponse) GetUsage() *UsageSummary {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *ConditionResponse) GetStalledClients() []string {
+	if x != nil {
+		return x.StalledClients
 	}
 	return nil
 }
@@ -732,7 +741,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"b\n" +
 	"\rScrubProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\"\xef\v\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\"\x98\f\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -761,7 +770,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x19backfill_bytes_per_second\x18F \x01(\x03R\x16backfillBytesPerSecond\x120\n" +
 	"\x05scrub\x18G \x01(\v2\x1a.nereid.wire.ScrubProgressR\x05scrub\x12G\n" +
 	"\x10snapshot_catalog\x18P \x01(\v2\x1c.nereid.wire.SnapshotCatalogR\x0fsnapshotCatalog\x12/\n" +
-	"\x05usage\x18Z \x01(\v2\x19.nereid.wire.UsageSummaryR\x05usage\x1aA\n" +
+	"\x05usage\x18Z \x01(\v2\x19.nereid.wire.UsageSummaryR\x05usage\x12'\n" +
+	"\x0fstalled_clients\x18n \x03(\tR\x0estalledClients\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +
