@@ -43,8 +43,7 @@ failovers kept coming (`TestSessionsSurviveRepeatedFailovers`).
 The 2,000 idle sessions sent 2,001 requests a second, half of them commits, and none expired. The bytes of a
 deleted inode are freed later, after the retention time of released extents.
 
-**Cost.** One silent client delays all reclamation until it expires. So does a live client that cannot pin because
-an open file's range has no majority, for as long as that lasts.
+**Cost.** One silent client delays all reclamation until it expires.
 
 **Planted bugs.** Each of these was planted alone, and a test of `internal/fs` failed: reclaiming after a delay
 without waiting for the sessions; a delay of no epochs; no pin for an open that sees no link; ignoring a pin; keeping the
@@ -52,3 +51,22 @@ passed flag across an unlink; expiry without the condition on the heartbeat; a p
 no fence; ancestors read outside the transaction; `rmdir` that keeps the parent field; a listing without its hold; an
 error from unconfirmed reads; an error from a guess. Deleting without the condition on the orphan record's version
 passed at first, and `TestWaitForAnEarlierUnlinkDoesNotCoverALaterOne` was added for it.
+
+**A live client that cannot pin** used to delay all reclamation too, for as long as its file's range was unreachable. While
+its round lags, its heartbeat now lists the unpinned inodes with an epoch, and the leader publishes their union in a key
+beside the epoch. A list stays true for its epoch, so late duplicates and stale keys are harmless. It is 12 intervals in the
+heartbeat's fields, because a read-only client may store no bytes. The safe epoch remains, so that intervals which merely
+span another file cannot starve it while their client makes progress.
+
+**Batches.** 400,000 synthetic orphans without extents were written to one range of three in-process nodes. The machine's
+load was 50 to 130 on 32 cores, and the process got one to three cores, so the rates are only lower bounds. One run each:
+
+| Change | Log entries per orphan | Reclaimed |
+|---|---|---|
+| One read and one commit for each | 1.02 | 150,000 in 119 s |
+| 64 in one read and one transaction | 0.016 | 334,000 in 96 s |
+| A timeout for each batch instead of 5 s for a whole scan, twice the rows per scan, and an unrelated change that scans only led ranges | 0.016 | All in 98 s, the last 157,000 in 10 s |
+
+20,000 a second was not shown. Of the last run's 116 s of CPU time, apply took 48 s on the three replicas together, with the creations. The
+leader's scans took 14 s, its reads 4 s, and the reclaimer itself 2.5 s. Only that last part could move to other nodes, so the leader still reclaims all
+orphans of its range. The next step is the scan, which reads each waiting orphan again.
