@@ -186,6 +186,7 @@ func TestRenameBetweenProjectsIsAtomic(t *testing.T) {
 					return
 				}
 				renameCount.Add(1)
+				time.Sleep(10 * time.Millisecond) // This limits the renames while fsck waits for an election.
 			}
 		})
 		for nodeIndex := range cluster.CountNodes() {
