@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -115,6 +116,11 @@ func (file *File) OpenViewWithoutReadahead(ctx context.Context, offset, length i
 
 // OpenView returns a snapshot of [offset, offset+length). The caller must Close it.
 func (file *File) OpenView(ctx context.Context, offset, length int64) (*View, error) {
+	return file.openView(ctx, offset, length, true)
+}
+
+// openView returns a View whose size and version may be outdated, unless needsHeader is set.
+func (file *File) openView(ctx context.Context, offset, length int64, needsHeader bool) (*View, error) {
 	if err := file.checkReadable(); err != nil {
 		return nil, err
 	}
@@ -124,7 +130,11 @@ func (file *File) OpenView(ctx context.Context, offset, length int64) (*View, er
 	if offset == 0 {
 		file.fileSystem.prefetcher.prefetchListedBytes(ctx, file.GetInode())
 	}
-	view, err := file.reader.OpenView(ctx, offset, length)
+	openView := file.reader.OpenBytesView
+	if needsHeader || file.sealedChangeTime != 0 {
+		openView = file.reader.OpenView
+	}
+	view, err := openView(ctx, offset, length)
 	if err != nil {
 		return nil, err
 	}
@@ -138,12 +148,17 @@ func (file *File) OpenView(ctx context.Context, offset, length int64) (*View, er
 // ReadAt fills destination from one snapshot. At the end of the file, it
 // returns a short count and no error.
 func (file *File) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
-	view, err := file.OpenView(ctx, offset, int64(len(destination)))
+	return file.ReadDeferred(ctx, destination, offset, nil)
+}
+
+// ReadDeferred is ReadAt that leaves parts of destination to copies, which must be nil or empty.
+func (file *File) ReadDeferred(ctx context.Context, destination []byte, offset int64, copies *buffer.DeferredCopies) (int, error) {
+	view, err := file.openView(ctx, offset, int64(len(destination)), false)
 	if err != nil {
 		return 0, err
 	}
 	defer view.Close()
-	return view.ReadAt(ctx, destination, offset)
+	return view.ReadDeferred(ctx, destination, offset, copies)
 }
 
 // Write atomically and durably stores bytes [0, length) of source at offset. If

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -14,6 +15,7 @@ type Reader struct {
 	inode   uint64
 	planner readaheadPlanner
 	credit  fetchCredit
+	spans   kvclient.SpanReader
 }
 
 // NewReader returns a Reader for inode.
@@ -23,10 +25,20 @@ func (s *Store) NewReader(inode uint64) *Reader {
 
 // OpenView returns a snapshot of [offset, offset+length). The caller must Close it.
 func (r *Reader) OpenView(ctx context.Context, offset, length int64) (*View, error) {
+	return r.openView(ctx, offset, length, nil)
+}
+
+// OpenBytesView is OpenView for a caller that uses only the bytes, because the header may be outdated.
+// A scan then needs no round trip for each read while other parts of the file are being written.
+func (r *Reader) OpenBytesView(ctx context.Context, offset, length int64) (*View, error) {
+	return r.openView(ctx, offset, length, &r.spans)
+}
+
+func (r *Reader) openView(ctx context.Context, offset, length int64, spans *kvclient.SpanReader) (*View, error) {
 	if offset < 0 || length < 0 {
 		return nil, fmt.Errorf("read at offset %d, length %d: %w", offset, length, ErrInvalidOffset)
 	}
-	view := &View{store: r.store, inode: r.inode, credit: &r.credit, offset: offset, endOffset: offset + min(length, max(MaxFileSize-offset, 0))}
+	view := &View{store: r.store, inode: r.inode, credit: &r.credit, spans: spans, offset: offset, endOffset: offset + min(length, max(MaxFileSize-offset, 0))}
 	readahead := r.planner.planReadahead(span{view.offset, view.endOffset})
 	snapshot, upcoming, err := view.readSnapshot(ctx, readahead)
 	if err != nil {

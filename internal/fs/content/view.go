@@ -20,6 +20,8 @@ type View struct {
 	inode             uint64
 	offset, endOffset int64
 	credit            *fetchCredit
+	// spans is nil unless the header may be outdated.
+	spans *kvclient.SpanReader
 
 	mutex sync.Mutex
 	// snapshot may be replaced by a newer one until isDelivered is set, and then only by one with the same bytes.
@@ -54,7 +56,7 @@ func (v *View) readSnapshot(ctx context.Context, readahead *readaheadPlan) (_ *s
 	if readahead != nil {
 		reads = append(reads, BuildExtentRead(v.inode, readahead.buildScan()))
 	}
-	results, err := v.store.kv.ReadCached(ctx, reads...)
+	results, err := v.executeScans(ctx, reads)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -78,6 +80,14 @@ func (v *View) readSnapshot(ctx context.Context, readahead *readaheadPlan) (_ *s
 		state.lease = v.store.scheduleLease(v.inode, state.timestamp, startTime)
 	}
 	return state, upcoming, nil
+}
+
+func (v *View) executeScans(ctx context.Context, reads []*wire.Read) ([]*wire.ReadResult, error) {
+	if v.spans == nil || len(reads) > 1 {
+		return v.store.kv.ReadCached(ctx, reads...)
+	}
+	result, err := v.spans.ReadExtents(ctx, v.store.kv, reads[0])
+	return []*wire.ReadResult{result}, err
 }
 
 func (s *Store) readPagedSnapshot(ctx context.Context, inode uint64, scan *wire.ExtentScan) (*snapshot, error) {

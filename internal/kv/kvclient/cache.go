@@ -48,6 +48,7 @@ type leaseCache struct {
 	filters        map[cacheKey]*keyFilter
 	invalidations  invalidationLog
 	expiredWindows *expiredWindows
+	recallCounts   recallCounts
 	// recent has copies of some entries. Its changes need the mutex.
 	recent recentLeases
 }
@@ -217,6 +218,7 @@ func (c *leaseCache) recallKeys(keys []*wire.Read) {
 	defer c.mutex.Unlock()
 	for _, key := range keys {
 		c.invalidations.recordInvalidation(key.Group)
+		c.recallCounts.getCounter(key.Group).Add(1)
 		if key.GetKeyHashScan() != nil {
 			c.deleteFilter(cacheKey{key.Group, string(key.Key)})
 		} else {

@@ -56,12 +56,7 @@ func (l *shortReadList) takeResumed(request caller.Request) (reads []shortRead) 
 // readAlone serves a request that is no part of a known longer call.
 func (r *Read) readAlone(ctx context.Context, destination []byte, copies *buffer.DeferredCopies) (int, error) {
 	offset, resumed := r.request.Offset, r.file.shortReads.takeResumed(r.request)
-	view, err := r.file.file.OpenView(ctx, offset, int64(len(destination)))
-	if err != nil {
-		return 0, err
-	}
-	length, err := view.ReadDeferred(ctx, destination, offset, copies)
-	view.Close()
+	length, err := r.file.file.ReadDeferred(ctx, destination, offset, copies)
 	if err != nil || length == 0 {
 		return 0, err
 	}
