@@ -1,0 +1,2 @@
+FROM debian:12-slim
+COPY nereid /usr/bin/nereid
