@@ -23,6 +23,8 @@ These rules come from reasoning, and were not measured one by one.
 
 **What failed.** With margins in `Plan` alone, measurement errors of 5% still caused actions after 40 reports, in 2 of 186 simulated clusters. Noise eventually crosses any threshold. The coordinator now ignores changes below an eighth (`load_table.go`), and none of them acts between its 16th and 55th report. Larger noise still reaches `Plan`.
 
+The split for the request rate at first shared the samples that are weighted by CPU time. The cheap reads of the reclamation epoch then stayed with some sessions, and `TestIdleSessionsSpreadOverNodes` failed 2 of 46 runs. That split has its own samples again.
+
 ## Results
 
 `TestSkewedLoadIsBalancedAndThenCausesNoAction` has 186 seeded clusters of 3 to 60 nodes, with Zipf-distributed inodes. It compares each node with the median, or with its busiest inode if that is larger. The worst ratio after balancing is 1.33. For 60 nodes it begins at 1.7 to 2.8, or at 153 if all inodes are in one range, which takes about 800 actions.

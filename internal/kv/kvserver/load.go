@@ -2,6 +2,7 @@ package kvserver
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// The samples span about one window. Their period is a CPU time, so that each stands for an equal load.
 	loadSampleCount     = 128
 	minLoadSamplePeriod = 251 * time.Microsecond
+	// The split for the request rate has its own samples, because cheap requests count fully there.
+	requestSamplePeriod = 31
 	// Related groups are separated only if writes cause less than maxWriteShare of the load, since their transactions would span ranges.
 	maxWriteShare = 1.0 / 16
 )
@@ -49,14 +52,33 @@ type loadReport struct {
 	load *wire.RangeLoad
 }
 
+// groupSamples holds the groups of the last sampled requests.
+type groupSamples struct {
+	count  atomic.Uint64
+	groups [loadSampleCount]atomic.Uint64
+}
+
+func (s *groupSamples) addSample(group uint64) { s.groups[s.count.Add(1)%loadSampleCount].Store(group) }
+
+// sortGroups returns nil unless all samples are written, and within the bounds of descriptor.
+func (s *groupSamples) sortGroups(descriptor *wire.RangeDescriptor) []uint64 {
+	groups := make([]uint64, loadSampleCount)
+	for index := range groups {
+		if groups[index] = s.groups[index].Load(); groups[index] == 0 || !descriptor.ContainsGroup(groups[index]) {
+			return nil
+		}
+	}
+	slices.Sort(groups)
+	return groups
+}
+
 // loadMeter estimates the CPU time of the requests to a replica, and samples their groups.
 type loadMeter struct {
-	requestCount          atomic.Uint64
-	cpuTime, writeCPUTime atomic.Int64
-	samplePeriod          atomic.Int64
-	sampleCount           atomic.Uint64
-	sampledGroups         [loadSampleCount]atomic.Uint64
-	report                atomic.Pointer[loadReport]
+	requestCount                atomic.Uint64
+	cpuTime, writeCPUTime       atomic.Int64
+	samplePeriod                atomic.Int64
+	costSamples, requestSamples groupSamples
+	report                      atomic.Pointer[loadReport]
 
 	// The sweep owns the next fields. windows holds the loads since term or lastGroup has changed, newest last.
 	windowStart     loadCounters
@@ -76,10 +98,12 @@ func (m *loadMeter) recordRequest(request *wire.RangeRequest, response *wire.Ran
 }
 
 func (m *loadMeter) recordCost(group uint64, cost time.Duration) {
-	m.requestCount.Add(1)
+	if m.requestCount.Add(1)%requestSamplePeriod == 0 {
+		m.requestSamples.addSample(group)
+	}
 	period, total := max(m.samplePeriod.Load(), int64(minLoadSamplePeriod)), m.cpuTime.Add(int64(cost))
 	for range min(total/period-(total-int64(cost))/period, loadSampleCount) {
-		m.sampledGroups[m.sampleCount.Add(1)%loadSampleCount].Store(group)
+		m.costSamples.addSample(group)
 	}
 }
 
@@ -120,15 +144,16 @@ func (m *loadMeter) advanceWindow(descriptor *wire.RangeDescriptor, term uint64,
 	window := loadCounters{now - start.time, end.cpuTime - start.cpuTime, end.writeCPUTime - start.writeCPUTime, end.requestCount - start.requestCount}
 	m.windowStart = end
 	m.samplePeriod.Store(int64(window.cpuTime / (loadSampleCount + 3))) // A prime divisor avoids the periods of a workload.
-	load := m.measureWindow(descriptor, window)
-	m.appendWindow(load)
+	m.appendWindow(m.measureWindow(descriptor, window))
 
 	rate, isSystem := float64(window.requestCount)/window.time.Seconds(), wire.GetSpace(descriptor.FirstGroup) == wire.SpaceSystem
-	isOverloaded := isSystem && rate >= systemSplitRate || rate >= loadSplitRate && isLocalityBoundary(load.SplitGroup)
-	if !isOverloaded || load.SplitShare < minSplitShare {
+	if rate < systemSplitRate || !isSystem && rate < loadSplitRate {
 		return 0
 	}
-	return load.SplitGroup
+	if group, share := findLoadBoundary(m.requestSamples.sortGroups(descriptor), isSystem); share >= minSplitShare {
+		return group
+	}
+	return 0
 }
 
 func (m *loadMeter) measureWindow(descriptor *wire.RangeDescriptor, window loadCounters) *wire.RangeLoad {
@@ -140,15 +165,7 @@ func (m *loadMeter) measureWindow(descriptor *wire.RangeDescriptor, window loadC
 	if window.cpuTime < loadSampleCount*minLoadSamplePeriod {
 		return load
 	}
-	groups := make([]uint64, loadSampleCount)
-	for index := range groups {
-		groups[index] = m.sampledGroups[index].Load()
-	}
-	slices.Sort(groups)
-	// A sample is 0 until it is first written.
-	if groups[0] == 0 || !descriptor.ContainsGroup(groups[0]) || !descriptor.ContainsGroup(groups[loadSampleCount-1]) {
-		return load
-	}
+	groups := m.costSamples.sortGroups(descriptor)
 	isSystem := wire.GetSpace(descriptor.FirstGroup) == wire.SpaceSystem
 	load.SplitGroup, load.SplitShare = findLoadBoundary(groups, isSystem)
 	if isMostlyRead := float64(window.writeCPUTime) < maxWriteShare*float64(window.cpuTime); isMostlyRead && load.SplitShare < minSplitShare {
@@ -167,14 +184,20 @@ func (m *loadMeter) appendWindow(load *wire.RangeLoad) {
 	m.windows = slices.Delete(m.windows, 0, 1)
 }
 
-// findLoadBoundary returns the boundary that divides sortedGroups most evenly, or 0, and the fraction on its smaller side.
+// findLoadBoundary returns a boundary within sortedGroups, or 0, and the fraction on its smaller side. Of those that leave each
+// side minSplitShare, it takes the most aligned, which separates the least related groups. Without one, it takes the most even.
 func findLoadBoundary(sortedGroups []uint64, mayDivideLocality bool) (splitGroup uint64, splitShare float64) {
 	for index := 1; index < len(sortedGroups); index++ {
-		share := float64(min(index, len(sortedGroups)-index)) / float64(len(sortedGroups))
-		if share <= splitShare || sortedGroups[index-1] == sortedGroups[index] {
+		if sortedGroups[index-1] == sortedGroups[index] {
 			continue
 		}
-		if boundary := getAlignedBoundary(sortedGroups[index-1], sortedGroups[index]); mayDivideLocality || isLocalityBoundary(boundary) {
+		boundary := getAlignedBoundary(sortedGroups[index-1], sortedGroups[index])
+		share := float64(min(index, len(sortedGroups)-index)) / float64(len(sortedGroups))
+		isBetter := share > splitShare
+		if min(share, splitShare) >= minSplitShare {
+			isBetter = bits.TrailingZeros64(boundary) > bits.TrailingZeros64(splitGroup)
+		}
+		if isBetter && (mayDivideLocality || isLocalityBoundary(boundary)) {
 			splitGroup, splitShare = boundary, share
 		}
 	}

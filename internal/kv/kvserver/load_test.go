@@ -77,3 +77,9 @@ func TestRequestRateSplitsARangeOnlyBetweenLocalities(t *testing.T) {
 	assert.Equal(t, secondLocality, f.runWindows(1, loadSplitRate, first, newMeteredRead(secondLocality)))
 	assert.Zero(t, f.runWindows(2, loadSplitRate, first, newMeteredRead(wire.FirstMetadataGroup+1)))
 }
+
+func TestLoadBoundarySeparatesTheLeastRelatedGroups(t *testing.T) {
+	splitGroup, splitShare := findLoadBoundary([]uint64{17, 17, 17, 256, 257, 258, 259, 260}, true)
+	assert.EqualValues(t, 256, splitGroup)
+	assert.InDelta(t, 3.0/8, splitShare, 0)
+}
