@@ -38,7 +38,7 @@ func (r *Resolver) ReadDirectoryAttributes(ctx context.Context, threadID uint32,
 
 func (r *Resolver) readAttributes(ctx context.Context, threadID uint32, target *Node) (attributes *fs.Attributes, err error) {
 	parent := r.Nodes.findParent(target)
-	position := r.pathWalks.recordCheck(threadID, target, r.Nodes.getGrantParentID(target))
+	position := r.pathWalks.recordCheck(threadID, target, target.grantParentID.Load())
 	if err := r.checkAscent(threadID, target); err != nil {
 		return nil, err
 	}

@@ -39,8 +39,8 @@ func (t *Table) deleteFormerBinding(n *Node) {
 
 // findLastBinding returns the result of findBinding, and that or the directory that has left name. Both may be nil.
 func (t *Table) findLastBinding(name nodeName) (bound, last *Node) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if bound = t.bindings[name]; bound != nil {
 		return bound, bound
 	}
@@ -52,8 +52,8 @@ func (t *Table) findFormerBinding(n *Node, name nodeName) (_ formerBinding, hasL
 	if n == nil {
 		return formerBinding{}, false
 	}
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return n.formerBinding, n.formerBinding.name == name && t.bindings[name] != n
 }
 

@@ -158,6 +158,7 @@ func (t *Table) addGrant(name nodeName, n *Node, threadID uint32) bool {
 		return false
 	}
 	n.grant.name, n.grant.sequence, t.lastGrantedNodes[name] = name, t.grantCount.Add(1), n
+	n.grantParentID.Store(name.parentID)
 	return true
 }
 
@@ -172,19 +173,12 @@ func (t *Table) stopGrants(n *Node) {
 
 // findLastGrant returns the node that has got the last grant of name, or nil if that was among the first grantCount of the table.
 func (t *Table) findLastGrant(name nodeName, grantCount uint64) *Node {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if granted := t.lastGrantedNodes[name]; granted != nil && granted.grant.sequence > grantCount {
 		return granted
 	}
 	return nil
-}
-
-// getGrantParentID returns the directory from which a walk may enter n without a LOOKUP, or 0.
-func (t *Table) getGrantParentID(n *Node) uint64 {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return n.grant.name.parentID
 }
 
 // forgetGrantsLocked follows the kernel's last reference to n.

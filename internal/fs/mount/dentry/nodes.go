@@ -14,6 +14,8 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/entrygrant"
 )
 
+const recentNodeCount = 1024
+
 // nodeName is a name in the directory whose node ID is parentID.
 type nodeName struct {
 	parentID uint64
@@ -42,6 +44,8 @@ type Node struct {
 	releaseInode func()
 	grant        grantState
 
+	// parentID and grantParentID repeat those of name and grant.name, for readers without the mutex.
+	parentID, grantParentID atomic.Uint64
 	// appenderCount is the number of open handles with O_APPEND.
 	appenderCount atomic.Int32
 	// lastChangeTime is the time of this mount's last create or rename in this directory, or nil.
@@ -87,8 +91,10 @@ type Table struct {
 	retainInode func(inode uint64) (release func())
 	grants      *entrygrant.Table
 	grantCount  atomic.Uint64
+	// recentNodes holds a part of nodes, by ID. Each request looks there, because a wait for the mutex costs more than most requests.
+	recentNodes [recentNodeCount]atomic.Pointer[Node]
 
-	mutex sync.RWMutex
+	mutex sync.Mutex
 	nodes map[uint64]*Node
 	// bindings[name].name == name.
 	bindings map[nodeName]*Node
@@ -123,22 +129,33 @@ func NewTable(rootInode uint64, newState func(*Node) any, retainInode func(inode
 
 // FindNode returns the node with id, or nil.
 func (t *Table) FindNode(id uint64) *Node {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	slot := &t.recentNodes[id%recentNodeCount]
+	if n := slot.Load(); n != nil && n.ID == id {
+		return n
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slot.Store(t.nodes[id])
 	return t.nodes[id]
 }
 
 // findParent returns the directory in which n was last bound, or nil.
 func (t *Table) findParent(n *Node) *Node {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.nodes[n.name.parentID]
+	if parentID := n.parentID.Load(); parentID != 0 {
+		return t.FindNode(parentID)
+	}
+	return nil
+}
+
+func (n *Node) setNameLocked(name nodeName) {
+	n.name = name
+	n.parentID.Store(name.parentID)
 }
 
 // getName returns the name to which n was last bound.
 func (t *Table) getName(n *Node) nodeName {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return n.name
 }
 
@@ -150,8 +167,8 @@ func (t *Table) FindChild(location Location) *Node { return t.findBinding(locati
 
 // findBinding returns the node that name was last bound to, or nil.
 func (t *Table) findBinding(name nodeName) *Node {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return t.bindings[name]
 }
 
@@ -175,7 +192,7 @@ func (t *Table) lookUp(name nodeName, previous *Node, inode uint64, isRegular bo
 		found = t.addLocked(name, inode, isRegular)
 	case appenderThreadID != 0 && bound.hasOtherAppender(appenderThreadID):
 		found = t.addLocked(nodeName{}, inode, isRegular)
-		found.name = name
+		found.setNameLocked(name)
 	default:
 		found.lookupCount++
 	}
@@ -248,8 +265,8 @@ func (t *Table) insertLocked(n *Node) {
 
 // HasNode reports whether the table has a node of inode.
 func (t *Table) HasNode(inode uint64) bool {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return t.nodeCounts[inode] > 0
 }
 
@@ -260,7 +277,8 @@ func (t *Table) bindLocked(name nodeName, n *Node) {
 		delete(t.bindings, name)
 	} else {
 		t.insertLocked(n)
-		n.name, t.bindings[name] = name, n
+		n.setNameLocked(name)
+		t.bindings[name] = n
 		t.childCounts[name.parentID]++
 		delete(t.formerBindings, name)
 	}
@@ -345,6 +363,7 @@ func (t *Table) removeIfUnusedLocked(n *Node) {
 		return
 	}
 	delete(t.nodes, n.ID)
+	t.recentNodes[n.ID%recentNodeCount].CompareAndSwap(n, nil)
 	decrementCount(t.nodeCounts, n.Inode)
 	if isBound {
 		t.bindLocked(n.name, nil)

@@ -78,7 +78,7 @@ func (w *pathWalks) recordLookup(threadID uint32, parent, found *Node, attribute
 	}
 }
 
-// recordCheck notes a GETATTR of directory, and returns the thread's position. grantParentID is the result of getGrantParentID.
+// recordCheck notes a GETATTR of directory, and returns the thread's position. From grantParentID, a walk may enter directory without a LOOKUP.
 func (w *pathWalks) recordCheck(threadID uint32, directory *Node, grantParentID uint64) walkPosition {
 	slot := &w[threadID%lookupSlotCount]
 	slot.mutex.Lock()
