@@ -4,6 +4,21 @@ Six nodes and four mounts share 32 cores and one virtual disk with other work, a
 Small differences were measured with all builds running at once, each on its own cluster. Such pairs differ by about 3% without a cause.
 [Credit waits](credit-wait-placement.md) has the work for separate machines.
 
+## Result
+
+Ratios to c351041, from the scorecard on an idle machine. 44c092f also has other changes. **No target is met.**
+
+| Case | 29a85d5 | 44c092f, median of three | Target |
+|---|---|---|---|
+| 1 × 4 MiB | 1.58 | 1.86 | 2.6 |
+| 16 × 1 MiB | 1.59 | 1.42, from 356 to 595 MB/s | 1.7 |
+| 8 × 4 MiB | 1.17 | 1.22, from 362 to 750 MB/s | 1.3 |
+| ... CPU time per GB | 1.05 | 1.23 | 2 |
+| 16 writers of one file | 2.09 | 2.64 | 3 |
+
+A handed-off byte is written 1.69 times and read once. By calculation from [the disk's measured rates](large-write-limits.md#the-disk), that limits the
+second and third case to 1,200 MB/s while the disk is fast, to 775 on average, and to about 330 in its slow stretches.
+
 ## CPU time
 
 Eight workers with writes of 4 MiB, under `perf`, in seconds per handed-off GB, before the changes below:
