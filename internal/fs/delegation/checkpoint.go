@@ -75,7 +75,7 @@ func (h *holder) run(ctx context.Context) {
 func (h *holder) commitLastRecords(ctx context.Context, committer *committer) (nextLog *openLog, err error) {
 	m := h.manager
 	if h.getEnding() == endByLogChange {
-		nextLog = m.openLog(h.grant.GetGroup())
+		nextLog = m.openLog(h.grant.GetGroup(), h.stream.lastWriteLength.Load())
 	}
 	records, ending := h.selectRecords(true)
 	if nextLog != nil && (ending != endByLogChange || committer.lacksSpace) {

@@ -17,14 +17,18 @@ type openLog struct {
 	writer     *logclient.Writer
 }
 
-// openLog returns a new log for inode, or nil. It waits for slow nodes, and gives up in an outage.
-func (m *Manager) openLog(inode uint64) *openLog {
+// openLog returns a new log for writes of about writeLength bytes to inode, or nil. It waits for slow nodes, and gives up in an outage.
+func (m *Manager) openLog(inode uint64, writeLength int64) *openLog {
 	ctx, cancel := m.cancelInOutage(m.lifetime, func() time.Time { return time.Time{} })
 	defer cancel()
+	openDescriptor := m.logClient.OpenLog
+	if writeLength <= logclient.MaxShortRecordBytes {
+		openDescriptor = m.logClient.OpenLogForShortRecords
+	}
 	var descriptor *wire.LogDescriptor
 	id, err := m.kv.NewRequestID(ctx)
 	if err == nil {
-		descriptor, err = m.logClient.OpenLog(ctx, inode, id)
+		descriptor, err = openDescriptor(ctx, inode, id)
 	}
 	if err != nil {
 		m.counters.missingLogs.Add(1)

@@ -39,6 +39,8 @@ var errNotApplied = errors.New("the delegation did not take the write")
 type Stream struct {
 	manager *Manager
 	inode   uint64
+	// lastWriteLength is that of the write that began last.
+	lastWriteLength atomic.Int64
 
 	mutex sync.Mutex
 	// At most one of the next four fields is set, in this order.
@@ -71,6 +73,7 @@ func (m *Manager) NewStream(inode uint64) *Stream {
 // Write has the effect of writer.Write, and returns the resulting size. The operations of request may
 // only test or clear the privilege bits, set-group-ID and capabilities and, if lockSessionID is not 0, test the pin of that session.
 func (s *Stream) Write(ctx context.Context, writer *content.Writer, request content.WriteRequest, lockSessionID uint64) (int64, error) {
+	s.lastWriteLength.Store(request.Length)
 	isSmall := s.manager.longWrites.beginWrite(request.Length)
 	defer s.manager.longWrites.endWrite(request.Length)
 	held, err := s.waitForHolder(ctx, isSmall)
@@ -202,7 +205,7 @@ func (s *Stream) countWrite(weight int, continuesSeries bool) {
 }
 
 func (s *Stream) prepareLog() {
-	log := s.manager.openLog(s.inode)
+	log := s.manager.openLog(s.inode, s.lastWriteLength.Load())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(s.opened)

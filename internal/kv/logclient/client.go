@@ -43,18 +43,31 @@ type Client struct {
 // New returns a Client that uses the routes and connections of kv.
 func New(kv *kvclient.Client) *Client {
 	c := &Client{kv: kv, router: kvclient.NewRouter(kv)}
-	c.transport = &logTransport{client: c, credits: flowcontrol.NewSender(c.router.RPC, c.router.Pressures), nodes: map[uint64]*logNode{}}
+	c.transport = &logTransport{
+		client: c, credits: flowcontrol.NewSender(c.router.RPC, c.router.Pressures),
+		nodes: map[uint64]*logNode{}, writersByGroup: map[uint64][]*Writer{},
+	}
 	return c
 }
 
 // OpenLog commits the key of a new log for the delegation id, which will be anchored at anchorGroup.
 // The nodes close a log that is left unused.
 func (c *Client) OpenLog(ctx context.Context, anchorGroup uint64, id *wire.RequestID) (*wire.LogDescriptor, error) {
+	return c.openLog(ctx, anchorGroup, id, false)
+}
+
+// OpenLogForShortRecords is OpenLog for a writer whose records will probably have at most MaxShortRecordBytes.
+// It prefers the nodes of the client's other such logs.
+func (c *Client) OpenLogForShortRecords(ctx context.Context, anchorGroup uint64, id *wire.RequestID) (*wire.LogDescriptor, error) {
+	return c.openLog(ctx, anchorGroup, id, true)
+}
+
+func (c *Client) openLog(ctx context.Context, anchorGroup uint64, id *wire.RequestID, hasShortRecords bool) (*wire.LogDescriptor, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()
 	var refusedGroups []uint64
 	for range maxOpenAttemptCount {
-		group, err := c.chooseLogGroup(ctx, refusedGroups)
+		group, err := c.chooseLogGroup(ctx, refusedGroups, hasShortRecords)
 		if err != nil {
 			return nil, err
 		}

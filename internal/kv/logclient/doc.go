@@ -11,5 +11,5 @@
 //	revocation  FenceLog                   fence.go
 //
 // Each user needs two of the three nodes, so a reader's nodes include one of the writer's.
-// The records of all Writers of a Client share their calls to each node.
+// The records of all Writers of a Client share their calls to each node (coalesce.go, sharing.go).
 package logclient

@@ -99,7 +99,7 @@ func (t *logTransport) findBestRangeLocked(firstGroup uint64, excludedGroups []u
 }
 
 // chooseLogGroup counts the new log at its nodes at once, so that concurrent calls choose different ones.
-func (c *Client) chooseLogGroup(ctx context.Context, excludedGroups []uint64) (uint64, error) {
+func (c *Client) chooseLogGroup(ctx context.Context, excludedGroups []uint64, hasShortRecords bool) (uint64, error) {
 	firstGroup := drawDataGroup()
 	for _, group := range []uint64{wire.FirstDataGroup, firstGroup} {
 		if _, err := c.router.FindRoute(ctx, group); err != nil {
@@ -109,7 +109,7 @@ func (c *Client) chooseLogGroup(ctx context.Context, excludedGroups []uint64) (u
 	t := c.transport
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	best, _ := t.findBestRangeLocked(firstGroup, excludedGroups)
+	best, bestCost := t.findBestRangeLocked(firstGroup, excludedGroups)
 	// Nothing else corrects the route of a range that is never chosen.
 	if time.Since(t.refreshTime) > logReportLifetime || best == nil {
 		t.refreshTime = time.Now()
@@ -119,10 +119,19 @@ func (c *Client) chooseLogGroup(ctx context.Context, excludedGroups []uint64) (u
 	if best == nil {
 		return 0, ErrNoLogRange
 	}
+	group := best.LastGroup - rand.Uint64N(best.LastGroup-max(best.FirstGroup, wire.FirstDataGroup)+1)
+	if hasShortRecords {
+		if shared := t.findSharedRangeLocked(bestCost, excludedGroups); shared != nil {
+			best, group = shared, t.shared.group
+		} else {
+			t.shared = sharedGroup{group: group, choiceTime: time.Now()}
+		}
+		t.shared.logCount++
+	}
 	for _, replica := range best.Replicas {
 		t.getNodeLocked(replica.NodeId).logCount++
 	}
-	return best.LastGroup - rand.Uint64N(best.LastGroup-max(best.FirstGroup, wire.FirstDataGroup)+1), nil
+	return group, nil
 }
 
 // Health says whether a holder should continue in another log.

@@ -28,6 +28,15 @@ const (
 	maxOverdueDelay = logQuorumTimeout / 4
 )
 
+// getPendingBytes returns what a record with data counts toward busyPendingBytes. A short one costs at least its call.
+func getPendingBytes(data []byte) int {
+	return max(len(data), MaxShortRecordBytes)
+}
+
+func (t *logTransport) isBusyLocked(now time.Time) bool {
+	return now.Sub(t.busyTime) < busyPeriod
+}
+
 // addPendingBytesLocked accounts for records that have been appended or, if byteCount is negative, need no quorum any more.
 func (w *Writer) addPendingBytesLocked(byteCount int) {
 	t, wasIdle := w.transport, w.pendingBytes == 0
@@ -38,14 +47,22 @@ func (w *Writer) addPendingBytesLocked(byteCount int) {
 		if t.pendingBytes-byteCount >= busyPendingBytes {
 			t.busyTime = now
 		}
-		if w.spare == nil && !w.needsAllMembers && now.Sub(t.busyTime) < busyPeriod && w.countRefusals() == 0 {
-			w.setSpareLocked(slices.MaxFunc(w.members, func(a, b *logMember) int { return cmp.Compare(a.getCost(now), b.getCost(now)) }))
+		if w.spare == nil && !w.needsAllMembers && t.isBusyLocked(now) && w.countRefusals() == 0 {
+			w.setSpareLocked(w.chooseSpareLocked(now))
 			wasIdle = true
 		}
 	}
 	if w.spare != nil && (wasIdle || byteCount < 0) {
 		w.resetOverdueTimerLocked()
 	}
+}
+
+func (w *Writer) chooseSpareLocked(now time.Time) *logMember {
+	costliest := slices.MaxFunc(w.members, func(a, b *logMember) int { return cmp.Compare(a.getCost(now), b.getCost(now)) })
+	if costliest.failureCount > 0 || costliest.node.getLatency(now) >= minSlowLogLatency {
+		return costliest
+	}
+	return cmp.Or(w.findSharedSpareLocked(), costliest)
 }
 
 // getCost is highest for the member whose node is best spared.
@@ -113,7 +130,7 @@ func (n *logNode) getPeakLatency(now time.Time) time.Duration {
 
 // reviewSpareLocked follows a checkpoint, when a spare has the least to catch up.
 func (w *Writer) reviewSpareLocked() {
-	if w.needsAllMembers = false; time.Since(w.transport.busyTime) >= busyPeriod {
+	if w.needsAllMembers = false; !w.transport.isBusyLocked(time.Now()) {
 		w.setSpareLocked(nil)
 	}
 }

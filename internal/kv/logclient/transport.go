@@ -34,6 +34,9 @@ type logTransport struct {
 	// mutex guards the remaining fields and every logNode, logMember and Writer. No data is copied under it.
 	mutex sync.Mutex
 	nodes map[uint64]*logNode
+	// writersByGroup holds the writers that have not failed, by the group of their log.
+	writersByGroup map[uint64][]*Writer
+	shared         sharedGroup
 	// refreshTime is when the routes of the candidates for a log were last requested.
 	refreshTime time.Time
 	// pendingBytes is the sum over the writers. It was last at least busyPendingBytes at busyTime.
@@ -47,6 +50,7 @@ type logNode struct {
 	// queue holds the members with unsent records. It holds no data, so a paused node costs only its calls.
 	queue                  []*logMember
 	callCount, flightBytes int
+	coalescer              callCoalescer
 	// keepalives holds the members for the next call without records, of which one at a time is in flight.
 	keepalives       []*logMember
 	hasKeepaliveCall bool
@@ -121,14 +125,18 @@ func (c *logCall) addRecords(member *logMember) {
 	c.members, c.request.Appends = append(c.members, member), append(c.request.Appends, request)
 }
 
-// takeCall returns the next call to node, or nil if nothing is queued or no call is free.
+// takeCall returns the next call to node, or nil if nothing is queued, no call is free, or the call is delayed.
 func (t *logTransport) takeCall(node *logNode) *logCall {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(node.queue) == 0 || node.callCount >= maxLogCallCount || node.flightBytes >= maxLogFlightBytes || t.client.router.Lifetime.Err() != nil {
 		return nil
 	}
-	call := &logCall{node: node, request: wire.AppendLogsRequest{NodeId: node.id}, startTime: time.Now()}
+	now := time.Now()
+	if t.delayCallLocked(node, now) {
+		return nil
+	}
+	call := &logCall{node: node, request: wire.AppendLogsRequest{NodeId: node.id}, startTime: now}
 	for len(node.queue) > 0 && !call.isFull() {
 		member := node.queue[0]
 		node.queue[0], node.queue, member.isQueued = nil, node.queue[1:], false

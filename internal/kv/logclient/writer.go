@@ -61,7 +61,7 @@ type Writer struct {
 	reviewedHealth Health
 	reviewTime     time.Time
 
-	// pendingBytes is the data of the records after quorumSequence.
+	// pendingBytes is the sum of getPendingBytes over the records after quorumSequence.
 	pendingBytes int
 	// spare, if not nil, gets only keepalives, and overdueTimer then runs while a record is pending. See spare.go.
 	spare           *logMember
@@ -69,6 +69,10 @@ type Writer struct {
 	needsAllMembers bool
 	// progressTime is when a log with a spare last got a quorum, or its only pending record.
 	progressTime time.Time
+	// quorumTime is when the writer last ceased to have a pending record. mayCoalesce reports that
+	// its last record may wait for those of other writers, and they for its next. See coalesce.go.
+	quorumTime  time.Time
+	mayCoalesce bool
 	// keepaliveTimer is nil before StartKeepalives.
 	keepaliveTimer *time.Timer
 }
@@ -98,6 +102,7 @@ func (c *Client) NewWriter(log *wire.LogDescriptor) *Writer {
 		w.members = append(w.members, &logMember{writer: w, node: c.transport.getNodeLocked(nodeID)})
 		c.transport.getNodeLocked(nodeID).activeCount++
 	}
+	c.transport.writersByGroup[log.Group] = append(c.transport.writersByGroup[log.Group], w)
 	return w
 }
 
@@ -113,8 +118,9 @@ func (w *Writer) Append(record *wire.LogRecord) {
 		w.failLocked(fmt.Errorf("%w: record %d follows record %d", ErrLogUnavailable, record.Sequence, w.lastSequence))
 	}
 	if w.err == nil {
+		w.observeAppendLocked(len(record.Data))
 		w.records, w.lastSequence = append(w.records, pendingRecord{header, record.Data}), record.Sequence
-		w.addPendingBytesLocked(len(record.Data) + wire.LogRecordOverheadBytes)
+		w.addPendingBytesLocked(getPendingBytes(record.Data))
 		for _, member := range w.members {
 			member.enqueueLocked()
 		}
@@ -219,6 +225,7 @@ func (w *Writer) failLocked(err error) {
 	w.wakeWaitersLocked()
 	w.setSpareLocked(nil)
 	w.addPendingBytesLocked(-w.pendingBytes)
+	w.transport.removeWriterLocked(w)
 	for _, member := range w.members {
 		member.node.activeCount--
 		member.node.logCount = max(member.node.logCount-1, 0)
@@ -262,10 +269,12 @@ func (w *Writer) advanceLocked() {
 			if record.header.Sequence > sequence {
 				break
 			}
-			byteCount += len(record.data) + wire.LogRecordOverheadBytes
+			byteCount += getPendingBytes(record.data)
 		}
 		w.addPendingBytesLocked(-byteCount)
-		w.quorumSequence = sequence
+		if w.quorumSequence = sequence; sequence == w.lastSequence {
+			w.expectAppendLocked()
+		}
 		w.wakeWaitersLocked()
 	}
 	needed := w.listRecordsAfter(max(unneededSequence, w.truncatedSequence))
