@@ -44,7 +44,7 @@ I expected the scheduler to be the limit, because it leads the profile. For many
 - **64 streams.** On the idle machine, both variants of the first attempt made 16,000 to 20,000 disk requests a second. On tmpfs the same build gave 162, 266 and 277 MB/s. The bytes alone bound it near 330 MB/s, by calculation: 3.8 written per byte and one read, on a disk that moved 1.8 GB/s. The target is about 300.
 - **One stream.** A write makes 18 disk requests, of which 5.2 are flushes. Each of three nodes writes and flushes its log and its marker, and ext4 without a journal also writes the inode in over half of the syncs. Even on tmpfs it reaches only 15 MB/s, about twice c351041 on the disk. Four thread wakeups of 30 to 70 µs are in series: the mount, the node, the mount and the program.
 
-Not tried: one engine row for each batch instead of each record, which is at most 9% of the nodes' CPU time, and reading FUSE requests through the network poller.
+[The floors of small writes](small-write-floors.md) measures what removing each of these costs would gain. Not tried: reading FUSE requests through the network poller.
 
 ## Programs
 
