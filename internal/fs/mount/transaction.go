@@ -24,7 +24,10 @@ const (
 	IoctlCommitBytes = 0x40084e83
 )
 
-func (s *server) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, argument []byte, _ *fuse.IoctlOut, _ []byte) fuse.Status {
+func (s *server) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, argument []byte, _ *fuse.IoctlOut, result []byte) fuse.Status {
+	if command, isFlagIoctl := flagIoctls[input.Cmd]; isFlagIoctl {
+		return s.serveFlagIoctl(&input.InHeader, command, argument, result)
+	}
 	if input.Cmd == IoctlWaitForEntry && input.Flags&fuse.IOCTL_DIR != 0 {
 		return s.waitForEntry(interrupted, &input.InHeader, argument)
 	}

@@ -31,3 +31,9 @@ func (i *Inspector) IsSeeking(threadID uint32) bool {
 	call, err := i.readSystemCall(threadID)
 	return err == nil && call.number == unix.SYS_LSEEK
 }
+
+// IsInIoctl reports whether a thread is known to be in ioctl(2).
+func (i *Inspector) IsInIoctl(threadID uint32) bool {
+	call, err := i.readSystemCall(threadID)
+	return err == nil && call.number == unix.SYS_IOCTL
+}
