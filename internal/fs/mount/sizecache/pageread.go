@@ -87,6 +87,10 @@ func (c *Cache) attemptRead(ctx context.Context, read pageRead) (length int, isA
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.observeVersionLocked(version)
+	// A call that has begun meanwhile can wait for these pages, and the lowering would wait for that call.
+	if c.needsOtherVersionLocked(read, version) {
+		return 0, false, nil
+	}
 	isShort := version.Length < read.endOffset
 	if isShort && c.maxSize > version.Length {
 		read.Suspend()
