@@ -26,7 +26,23 @@ Two copies remain after decryption: that of `crypto/tls` into the fetch's buffer
 | The probe fails | 84, 80, 75 | 17; 153; 412 |
 | The same, with `fdinfo` kept open | 63, 72, 59 | 3,659; 2,618; 4,881 |
 
-Three calls in `/proc` remain there, for the system call, the descriptor's file and its position. The last two exclude a ring's request on the return path of another read of the same length.
+Three calls in `/proc` remained there, of about 5 µs each: for the system call, the descriptor's file and its position. The last two exclude a ring's request on the return path of another read of the same length. Their result is now kept until the next FLUSH of the handle, which every `close` and `dup2` sends. A short reply repeats them.
+
+| The probe forced to fail, three loaded runs each | Mean of the handler, µs |
+|---|---|
+| Three calls | 27, 43, 35 |
+| One call | 25, 34, 21 |
+| For comparison, no inspection (two earlier runs) | 15, 15 |
+
+On the idle machine with Linux 6.18, 32 KiB reads went from 2.26 to 2.77 times the release. A call now takes 71 µs, the target is 49, and the floor is about 41: 24 for an empty request, 5 for the copy, 7 for the benchmark's verification and 5 for that call. Skewed reads went from 1.38 to 2.05, together with [the prefetch for random reads](read-cache.md#random-reads-of-a-file-that-fits). Their target is 155 µs a call, and they take 228. A hit took 75 to 90 µs on the loaded machine. The rest is the load of 512 MiB into each mount, within a run of 3 s.
+
+**The last call in `/proc` stays.** A READ of a ring at offset -1 equals one of `read` in every field, and serving it leaves the position unchanged (T174). With 1 MiB requests, the first part of a long `readv` likewise equals a whole call. These were rejected without being built:
+
+| Option | Why not |
+|---|---|
+| Inspecting only the processes that had a ring at their first read | A ring can be created later, and nothing reports that. |
+| Inspecting only a repeated offset | The first call has already returned, and `lseek` reports its wrong position without a request. |
+| Answering FUSE_POLL, which a ring sends before its read | Every `poll` and every `os.Open` of a Go program would become a request. |
 
 ## Readahead
 
@@ -46,6 +62,8 @@ The four cursors first took 121, because their evenly spaced first reads were ta
 
 The window is still at most 32 MiB, whatever the round trip. A simulated read of 192 MiB took 26 round trips of 10 ms, and 30 of 100 ms. Its 12 connections carry 1 MiB each, so that test cannot show a gain from a larger window, and none was built.
 
+On 90 machines with round trips of 2 ms and more, the reads of a handoff took 4 to 7% of the time of its writes: 389 s against 5,914 s with 4 MiB calls. They fetched 1.00 bytes for each byte. Earlier decoding around slow nodes was therefore not built. It sends four times the bytes through nodes that were short of processor time.
+
 **Mappings** read 1 MiB ahead instead of 128 KiB. One loaded run each, with the mount's CPU time:
 
 | Access | 128 KiB | 1 MiB |
@@ -56,7 +74,7 @@ The window is still at most 32 MiB, whatever the round trip. A simulated read of
 
 The last row is the price. `MADV_RANDOM` turns the kernel's readahead off.
 
-## A reader beside a writer: not built
+## A reader beside a writer
 
 Median latency of 4 KiB reads of a 128 MiB file, beside four writers of random 4 KiB blocks on another mount (loaded):
 
@@ -65,7 +83,14 @@ Median latency of 4 KiB reads of a 128 MiB file, beside four writers of random 4
 | Sequential | 24 µs | 1,305 µs |
 | Random | 1,673 µs | 3,854 µs |
 
-A written header gets no lease, so each read makes one round trip to the leader. That is the floor while one lease covers a whole extent map.
+A written header gets no lease, so each read made one round trip to the leader. Patching the cached map from the subscription is wrong. Its notice follows the commit, so a third client could read the new bytes before this one stops returning the old ones.
 
-- Patching the cached map from the subscription is wrong. Its notice follows the commit, so a third client could read the new bytes before this one stops returning the old ones.
-- Leases on intervals would work for scans. The leader would have to know the intervals of the writes in progress, an overlapping write would wait for a recall, and such a read would have an outdated header, which mappings and transactions cannot use. Random reads would gain nothing.
+A scan now takes a **span lease** on its next 128 reads, or 2 MiB. Only a write that overlaps the span recalls it.
+
+- The header is outdated under such a lease, so only a plain read that ends within the leased length uses it. A truncation always clips, and so recalls it. An append needs no recall.
+- The leader also recalls it from the writer's own client, which then needs no rules for its own writes.
+- After a recall, the file gets no span lease for four times its duration, so a writer waits for a fifth of its time at most.
+
+With a simulated clock, 2,048 reads of 4 KiB beside a random writer took 48 round trips. Through mounts, at a load average of 58 to 110, the mean of a sequential read was 112 to 286 µs in the first seconds, against 34 for a quiet file. After that it was 540 to 2,750 µs, as the writes had fragmented the file.
+
+Random reads gain nothing, and still took about 2 ms. Their floor is one round trip, unless each write waits for a recall instead.
