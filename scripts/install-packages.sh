@@ -8,6 +8,7 @@ for program in bcftools bwa chromium fio git make python3 rclone restic rpm rsyn
 done
 # Spin compiles its verifiers, and the acceptance tests compile programs on a mount.
 command -v gcc >/dev/null || packages="$packages gcc libc6-dev"
+command -v chattr >/dev/null || packages="$packages e2fsprogs"
 command -v setfacl >/dev/null || packages="$packages acl"
 # The soak cuts links in a network namespace.
 command -v ip >/dev/null || packages="$packages iproute2"

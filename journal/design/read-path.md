@@ -91,6 +91,6 @@ A scan now takes a **span lease** on its next 128 reads, or 2 MiB. Only a write 
 - The leader also recalls it from the writer's own client, which then needs no rules for its own writes.
 - After a recall, the file gets no span lease for four times its duration, so a writer waits for a fifth of its time at most.
 
-With a simulated clock, 2,048 reads of 4 KiB beside a random writer took 48 round trips. Through mounts, at a load average of 58 to 110, the mean of a sequential read was 112 to 286 µs in the first seconds, against 34 for a quiet file. After that it was 540 to 2,750 µs, as the writes had fragmented the file.
+With a simulated clock, 2,048 reads of 4 KiB beside a random writer took 48 round trips. Through mounts, at a load average of 75, the mean of a sequential read was still 126 to 823 µs in seven scans (median 667), against 34 for a quiet file. The block profile showed why: a readahead that had been cut short was planned again at every read, and each plan was a round trip. It now waits until half of its started bytes have been read, and eight scans took 49 to 166 µs (median 81).
 
 Random reads gain nothing, and still took about 2 ms. Their floor is one round trip, unless each write waits for a recall instead.

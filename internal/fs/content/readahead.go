@@ -38,6 +38,8 @@ type cursor struct {
 	stride int64
 	// readPosition is the end of the farthest read, and plannedPosition that of the readahead.
 	readPosition, plannedPosition int64
+	// retryPosition is the readPosition from which a shortened plan is extended again.
+	retryPosition int64
 	// readBytes is below readPosition if the reads have skipped some bytes.
 	readBytes int64
 }
@@ -104,11 +106,13 @@ func (p *readaheadPlanner) markUsed(used *cursor) {
 	p.cursors = append(p.cursors, used)
 }
 
-// shortenPlan records that only the first prefetchedBytes of plan have been started, so that the next read plans the others again.
+// shortenPlan records that only the first prefetchedBytes of plan have been started, so that a later read plans the others again.
+// Each plan can cost a round trip, so that read is halfway to the end of the started bytes.
 func (p *readaheadPlanner) shortenPlan(plan *readaheadPlan, prefetchedBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	plan.cursor.plannedPosition = min(plan.cursor.plannedPosition, plan.startPosition+prefetchedBytes)
+	plan.cursor.retryPosition = plan.cursor.readPosition + min((plan.cursor.plannedPosition-plan.cursor.readPosition)/2, PieceSize)
 }
 
 func (c *cursor) allowsPattern(pattern scanPattern) bool {
@@ -181,7 +185,7 @@ func (c *cursor) getTargetPosition() int64 {
 func (c *cursor) planReadahead(readLength int64) *readaheadPlan {
 	targetPosition := c.getTargetPosition()
 	window := targetPosition - c.readPosition
-	if window <= 0 || targetPosition-c.plannedPosition < max(window/4, min(window/2, PieceSize), 1) {
+	if window <= 0 || c.readPosition < c.retryPosition || targetPosition-c.plannedPosition < max(window/4, min(window/2, PieceSize), 1) {
 		return nil
 	}
 	plan := &readaheadPlan{cursor: c, startPosition: max(c.plannedPosition, c.readPosition-readLength), isBackward: c.pattern == patternBackward}

@@ -27,7 +27,10 @@ type scanner struct {
 }
 
 func (f *fixture) startScanner() *scanner {
-	store, client := f.startClient()
+	// The cache has no room for the whole readahead, whose repeated plans must not cost round trips.
+	client := f.cluster.StartClient()
+	store := content.New(content.Config{KV: client.KV, CacheBytes: 3 * mebibyte})
+	f.t.Cleanup(store.Close)
 	return &scanner{f: f, store: store, client: client, reader: store.NewReader(f.inode)}
 }
 
