@@ -26,3 +26,4 @@ The deliberate `ESTALE` is gone. Files, exchanges and removals always got the st
 
 **Tests.** `TestCallDuringLocalRenameSeesEarlierRemoteChange` and `TestLateRevalidationSeesEarlierRemoteExchange` fail without the fix.
 The script was stale in none of 221 rounds, and the history check with frequent renames passed 311 histories of 126,943 calls without an error.
+Without the fix, the same check failed 13 of 305 histories, and two of its 143,634 calls gave `ESTALE`. The deliberate one probably caused those.

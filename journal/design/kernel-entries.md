@@ -51,3 +51,18 @@ Before and after this change and those of [small-file-reads.md](small-file-reads
 - **MooseFS is not reached.** Each directory of each path still costs a GETATTR, and only cached attributes, which are stale after a pause, would remove it. `du` uses descriptors and looks each name up once, so no grant helps it.
 - For 5 s after a change of a directory, each `stat` through it inspected its caller's path instead of taking a lease. One attempt at a lease after 64 inspections took that from 16% to 6% of the mount's CPU time in `ls -l`, and the total from 6.0 to 5.3 s.
 - Four readers made 80,190 calls during 222 exchanges of their directories and 38 `SIGSTOP` pauses of their mount, with no stale answer and no error.
+
+## Why `bench stat` did not move
+
+**The target of 1.8 is still missed.** A trace of one mount had 1.4 s of waits for mutexes, and for a thread after them, in about 4 s of its callers' time. A goroutine that an unlock wakes is queued behind a worker that then blocks in `read`.
+
+| Change | Result |
+|---|---|
+| Shared locks for the lease cache and the node table (c581e53) | **Worse**: 0.90 times the release on the idle machine. A prefetch stores 300 entries, and each put all readers to sleep. |
+| Both answer repeated reads from a direct-mapped array without a lock. Kept. | Eight alternating runs on a loaded machine, as ratios to the release: 1.06 to 1.25 for first stats, and 1.21 to 1.60 for repeated ones. |
+| Two idle readers instead of four | No gain under load. |
+| Idle readers poll for 100 µs | Between 0.4 and 1.3 times, under load. Not measured on an idle machine, where it has the most to gain. |
+
+A `stat` at depth 3 is still five requests, against seven. Repeated stats reached 39,000/s, at about 65 µs of CPU time for each request. Wakeups, context switches and the spinning for their locks were a third of the mounts' time, and two thirds of the callers'. The first three stats in a directory take 11 ms of the 100 that its 100 files take.
+
+**Linux 6.18.** Its source was not available. `fs/fuse/dir.c` at 006ff7498fe8, which precedes it, and the later patches that add the entry epoch and the expiry tree all keep the LOOKUP in `fuse_dentry_revalidate`, and apply its timeout there. Grants should therefore work. `bench stat` confirms that on a machine if it sends about 19,400 LOOKUP requests instead of 51,000.
