@@ -19,7 +19,7 @@ type change struct {
 }
 
 // changeLog orders entries by the time of their last change. Its size is the
-// number of nodes plus the number of ranges, however old a cursor is.
+// number of nodes plus the number of groups at which a range has begun, however old a cursor is.
 type changeLog struct {
 	changes        *btree.BTreeG[change]
 	nodeSequences  map[uint64]uint64
@@ -39,7 +39,7 @@ func newChangeLog() *changeLog {
 func (l *changeLog) appendChange(entry change) {
 	sequences, id := l.nodeSequences, entry.node.GetNodeId()
 	if entry.route != nil {
-		sequences, id = l.rangeSequences, entry.route.Range.RangeId
+		sequences, id = l.rangeSequences, entry.route.Range.FirstGroup
 	}
 	l.changes.Delete(change{sequence: sequences[id]})
 	l.lastSequence++

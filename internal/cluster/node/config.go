@@ -56,6 +56,8 @@ type Config struct {
 	// RepairDelay is how long a node stays unreachable before its replicas are
 	// created elsewhere. Zero selects DefaultRepairDelay.
 	RepairDelay time.Duration
+	// MergeDelay is how long two ranges stay small and idle before they merge. Zero selects placement.DefaultMergeDelay.
+	MergeDelay time.Duration
 	// ScrubInterval is the time between two verifications of the whole disk. Zero selects DefaultScrubInterval.
 	ScrubInterval time.Duration
 	// DisablesPlacement and DisablesMaintenance stop background work, so that a test controls every change.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -228,6 +229,9 @@ func (i *instance) startBackgroundTasks(m *member) {
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
 	if !i.config.DisablesPlacement {
 		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.directory, Coding: getCoding(m.manifest), Client: i.client, Logger: i.config.Logger}
+		config.Merges = placement.MergePolicy{
+			SplitBytes: cmp.Or(i.config.SplitBytes, kvserver.DefaultSplitBytes), Delay: cmp.Or(i.config.MergeDelay, placement.DefaultMergeDelay), InitialRanges: m.manifest.Ranges,
+		}
 		i.tasks.Go(func() { placement.RunCoordinator(i.lifetime, config) })
 	}
 	if !i.config.DisablesMaintenance {

@@ -106,13 +106,18 @@ func (m *model) planRangeWithoutCode(r *rangeModel) {
 		}
 	case len(r.voters) == expectedCount && m.codingGoal == startCoding && !m.needsDomainSeparation(r):
 		width := r.descriptor.LastGroup - r.descriptor.FirstGroup + 1
-		expectedWidth := codedSpaceWidth / uint64(m.coding.getRangeCount(len(m.servingNodes)))
-		if partCount := (width + expectedWidth/2) / expectedWidth; partCount > 1 {
+		if partCount := m.countCodedParts(width); partCount > 1 {
 			m.addAction(r, wire.PlacementAction_SPLIT, 0, 0).SplitGroup = r.descriptor.FirstGroup + width/partCount*(partCount/2)
 		} else {
 			m.addAction(r, wire.PlacementAction_SET_CODE, 0, 0).Code = m.coding.Code
 		}
 	}
+}
+
+// countCodedParts returns the number of ranges with which width groups of the coded space begin.
+func (m *model) countCodedParts(width uint64) uint64 {
+	expectedWidth := codedSpaceWidth / uint64(m.coding.getRangeCount(max(len(m.servingNodes), 1)))
+	return (width + expectedWidth/2) / expectedWidth
 }
 
 // needsDomainSeparation reports whether the loss of one of several domains would destroy the chunks that r coded.

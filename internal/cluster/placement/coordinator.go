@@ -33,6 +33,7 @@ type CoordinatorConfig struct {
 	NodeID    uint64
 	Directory *gossip.Directory
 	Coding    Coding
+	Merges    MergePolicy
 	Client    *rpc.Client
 	Logger    *slog.Logger
 }
@@ -40,15 +41,16 @@ type CoordinatorConfig struct {
 // coordinator is used by the goroutine of RunCoordinator alone. Its maps are indexed by range ID.
 type coordinator struct {
 	CoordinatorConfig
-	sizeBytes      map[uint64]int64
-	loads          loadTable
-	runningActions map[uint64]*wire.PlacementAction
-	retryTimes     map[uint64]time.Time
-	interval       time.Duration
-	nextPollTime   time.Time
-	growthEndTime  time.Time
-	results        chan actionResult
-	tasks          sync.WaitGroup
+	sizeBytes       map[uint64]int64
+	loads           loadTable
+	runningActions  map[uint64]*wire.PlacementAction
+	retryTimes      map[uint64]time.Time
+	mergeCandidates *mergeCandidates
+	interval        time.Duration
+	nextPollTime    time.Time
+	growthEndTime   time.Time
+	results         chan actionResult
+	tasks           sync.WaitGroup
 
 	// transferBackoffs is indexed by target node ID. A plan counts each transfer as complete, so one that keeps
 	// failing, as to a node with a skewed clock, would cause others that the next plan reverses.
@@ -78,6 +80,7 @@ type actionResult struct {
 func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 	c := &coordinator{
 		CoordinatorConfig: config,
+		mergeCandidates:   newMergeCandidates(config.Merges),
 		sizeBytes:         map[uint64]int64{},
 		loads:             loadTable{},
 		avoidsLeadership:  map[uint64]bool{},
@@ -123,6 +126,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 		return
 	}
 	if !time.Now().Before(c.nextPollTime) {
+		c.forgetFormerRanges()
 		c.pollLeaders(ctx, members)
 		c.nextPollTime = time.Now().Add(c.interval)
 	}
@@ -153,6 +157,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 		view.IsDeferred[rangeID] = true
 	}
 	c.interval = baseInterval + time.Duration(len(view.Routes))*intervalPerRange
+	view.MergeBoundaries = c.mergeCandidates.selectBoundaries(view, time.Now())
 	for _, assignment := range Plan(view) {
 		rangeID := assignment.Action.Range.RangeId
 		c.runningActions[rangeID] = assignment.Action
@@ -170,6 +175,16 @@ func (c *coordinator) pollLeaders(ctx context.Context, members []gossip.Member) 
 		}
 		c.avoidsLeadership[members[index].Record.NodeId] = report.GetAvoidsLeadership()
 	}
+}
+
+// forgetFormerRanges drops the reports of the ranges that a merge or a recovery has replaced.
+func (c *coordinator) forgetFormerRanges() {
+	hasRoute := map[uint64]bool{}
+	for _, route := range c.Directory.ListRoutes() {
+		hasRoute[route.Range.RangeId] = true
+	}
+	maps.DeleteFunc(c.sizeBytes, func(rangeID uint64, _ int64) bool { return !hasRoute[rangeID] })
+	maps.DeleteFunc(c.loads, func(rangeID uint64, _ *wire.RangeLoad) bool { return !hasRoute[rangeID] })
 }
 
 func (c *coordinator) runAction(ctx context.Context, assignment Assignment, timeout time.Duration) {
@@ -196,6 +211,7 @@ func (c *coordinator) recordResult(result actionResult) {
 		c.updateTransferBackoff(action.TargetNodeId, result.err)
 	}
 	if result.err != nil {
+		c.mergeCandidates.restartDelays(action.Range)
 		c.retryTimes[action.Range.RangeId] = time.Now().Add(retryDelay)
 		logger.Info("placement action failed", "error", result.err)
 		return

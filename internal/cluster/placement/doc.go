@@ -61,6 +61,12 @@
 // counts and bytes moves a part only to a node with far less load. Noise never
 // reaches Plan (load_table.go), so the actions for a steady load end.
 //
+// # Merges
+//
+// Two neighbors merge once they have been idle, and together below a quarter of the split size,
+// for MergePolicy.Delay (merge_candidates.go). The boundaries of the initial layout stay. Before it
+// balances replicas, Plan moves the smaller range to the nodes, the slots and the leader of the larger (merge.go).
+//
 // # Pressure
 //
 // A saturated node gets no replica and no leadership for balance. It gets a necessary

@@ -121,6 +121,10 @@ func (e *executor) executeAction(ctx context.Context, replica *replication.Repli
 		})
 	case wire.PlacementAction_SPLIT:
 		return runStep(ctx, func(ctx context.Context) error { return replica.Split(ctx, action.SplitGroup) })
+	case wire.PlacementAction_MERGE:
+		return runStep(ctx, func(ctx context.Context) error {
+			return e.store.GetHost().GetMerger().MergeRanges(ctx, descriptor.FirstGroup)
+		})
 	case wire.PlacementAction_SET_CODE:
 		return runStep(ctx, func(ctx context.Context) error {
 			return replica.SetCode(ctx, descriptor.Generation, action.Code, action.IsSealed)

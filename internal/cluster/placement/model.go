@@ -96,7 +96,7 @@ type rangeModel struct {
 	// leader is nil unless it is a live voter.
 	leader *nodeModel
 	// isChangeable is false for a range that has an action, is deferred, is in
-	// joint consensus, or has no live leader or majority.
+	// joint consensus, is frozen, or has no live leader or majority.
 	isChangeable bool
 }
 
@@ -226,7 +226,7 @@ func (m *model) addRange(route *wire.Route, sizeBytes int64) *rangeModel {
 	if leader := m.nodes[route.LeaderNodeId]; r.hasVoter(leader) && leader.isLive() {
 		r.setLeader(leader)
 	}
-	r.isChangeable = !isJoint && r.leader != nil && quorum.IsMajority(r.countLiveVoters(), len(r.voters))
+	r.isChangeable = !isJoint && !route.Range.IsFrozen() && r.leader != nil && quorum.IsMajority(r.countLiveVoters(), len(r.voters))
 	m.copysets[r.getCopyset()] = true
 	m.ranges = append(m.ranges, r)
 	return r
@@ -281,7 +281,7 @@ func (m *model) applyAction(r *rangeModel, action *wire.PlacementAction) {
 		r.removeVoter(m.nodes[action.SourceNodeId])
 		r.addVoter(target)
 		m.copysets[r.getCopyset()] = true
-	case wire.PlacementAction_REMOVE_LEARNER, wire.PlacementAction_REMOVE_VOTER, wire.PlacementAction_SPLIT, wire.PlacementAction_SET_CODE:
+	case wire.PlacementAction_REMOVE_LEARNER, wire.PlacementAction_REMOVE_VOTER, wire.PlacementAction_SPLIT, wire.PlacementAction_SET_CODE, wire.PlacementAction_MERGE:
 		r.removeVoter(m.nodes[action.SourceNodeId])
 		if r.leader != nil {
 			r.leader.transferCount++

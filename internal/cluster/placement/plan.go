@@ -29,6 +29,8 @@ type View struct {
 	ToleratesNoise bool
 	// RunningActions count as complete, and against the limits of their nodes.
 	RunningActions map[uint64]*wire.PlacementAction
+	// MergeBoundaries is indexed by group, and names the first groups of the ranges that merge with their left neighbors.
+	MergeBoundaries map[uint64]bool
 	// IsDeferred names ranges that get no action.
 	IsDeferred map[uint64]bool
 	// RefusesLeadership is indexed by node ID, and names the nodes that get no leadership for balance.
@@ -55,6 +57,7 @@ func Plan(view View) []Assignment {
 	m.planDomainSeparation()
 	m.planLoadBalance(view.RefusesLeadership)
 	m.planStragglerRelief(view.RefusesLeadership)
+	m.planMerges(view)
 	for s := range spaceCount {
 		m.planReplicaBalance(s)
 	}

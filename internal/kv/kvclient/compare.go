@@ -3,7 +3,6 @@ package kvclient
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -37,13 +36,11 @@ func (s *Snapshot) CompareReplicas(ctx context.Context, concurrency int) (differ
 func (s *Snapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint64, unreachableNodes *sync.Map) ([]ReplicaDifference, error) {
 	var differences []ReplicaDifference
 	for group := firstGroup; ; {
-		body := &wire.RangeRequest_Checksum{Checksum: &wire.ChecksumRequest{Timestamp: s.Timestamp}}
-		request := &wire.RangeRequest{Group: group, Body: body}
-		expected, err := s.fetchChecksum(ctx, request)
+		expected, err := s.fetchChecksum(ctx, s.buildChecksumRequest(group, lastGroup))
 		if err != nil {
 			return nil, err
 		}
-		rangeDifferences, err := s.compareRange(ctx, request, expected, unreachableNodes)
+		rangeDifferences, err := s.compareRange(ctx, s.buildChecksumRequest(group, expected.LastGroup), expected, unreachableNodes)
 		if errors.Is(err, errRangeSplit) {
 			continue
 		} else if err != nil {
@@ -55,6 +52,10 @@ func (s *Snapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint
 		}
 		group = expected.LastGroup + 1
 	}
+}
+
+func (s *Snapshot) buildChecksumRequest(firstGroup, lastGroup uint64) *wire.RangeRequest {
+	return &wire.RangeRequest{Group: firstGroup, Body: &wire.RangeRequest_Checksum{Checksum: &wire.ChecksumRequest{Timestamp: s.Timestamp, LastGroup: lastGroup}}}
 }
 
 // fetchChecksum limits the retries to the client's timeout. An attempt reads a whole range, and has no limit.
@@ -101,8 +102,6 @@ func (s *Snapshot) compareRange(
 			response, _, err := s.client.sendAttempt(ctx, replica.NodeId, request)
 			if err == nil && response.LastGroup < expected.LastGroup {
 				return nil, errRangeSplit
-			} else if err == nil && response.LastGroup > expected.LastGroup {
-				err = fmt.Errorf("node %016x has not applied a split", replica.NodeId)
 			}
 			if difference.Err = err; err != nil {
 				failures = append(failures, difference)

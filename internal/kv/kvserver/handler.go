@@ -143,7 +143,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	case *wire.RangeRequest_Usage:
 		response.Usage, err = r.reportUsage(ctx, group, body.Usage)
 	case *wire.RangeRequest_Checksum:
-		response.Checksum, response.LastGroup, err = r.computeChecksum(ctx, group, body.Checksum.Timestamp)
+		response.Checksum, response.LastGroup, err = r.computeChecksum(ctx, group, body.Checksum)
 	}
 	return nil, err
 }

@@ -2,7 +2,6 @@ package kvserver
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/machine"
@@ -48,10 +47,10 @@ func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, hol
 }
 
 // computeChecksum digests this replica's rows from firstGroup to lastGroup, as
-// of timestamp. Marks are not versioned, so it omits them.
-func (r *rangeServer) computeChecksum(ctx context.Context, firstGroup uint64, timestamp int64) (checksum uint32, lastGroup uint64, err error) {
-	spans := []mvcc.Span{{FirstGroup: firstGroup, LastGroup: math.MaxUint64}}
-	_, err = r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: timestamp, acceptsStale: true}, func(reader *mvcc.Reader) {
+// of request.Timestamp. Marks are not versioned, so it omits them.
+func (r *rangeServer) computeChecksum(ctx context.Context, firstGroup uint64, request *wire.ChecksumRequest) (checksum uint32, lastGroup uint64, err error) {
+	spans := []mvcc.Span{{FirstGroup: firstGroup, LastGroup: max(firstGroup, request.LastGroup)}}
+	_, err = r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp, acceptsStale: true}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(spans[0]) {
 			row.Value.IsMarked = false
 			// Generated marshaling cannot fail.

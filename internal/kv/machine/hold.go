@@ -29,6 +29,11 @@ func (e *evaluation) applyHold(request *wire.HoldRequest) *Result {
 	case index >= 0:
 		hold := e.state.Holds[index]
 		hold.RenewalTimestamp, hold.ReadTimestamp = e.state.Timestamp, max(hold.ReadTimestamp, request.ReadTimestamp)
+		// After a merge, one range can receive the acquisitions that were meant for two.
+		isCovered := hold.FirstGroup <= e.group && min(request.LastGroup, e.descriptor.LastGroup) <= hold.LastGroup
+		if request.Action == wire.HoldRequest_ACQUIRE && !isCovered {
+			hold.FirstGroup, hold.LastGroup, hold.SinceTimestamp = min(hold.FirstGroup, e.group), max(hold.LastGroup, request.LastGroup), e.state.Timestamp
+		}
 	case request.Action == wire.HoldRequest_RENEW:
 		return &Result{Err: ErrNotHeld}
 	case len(e.state.Holds) >= maxHoldCount || request.ReaderId != 0 && !e.mayReaderHold(request.ReaderId):

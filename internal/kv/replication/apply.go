@@ -45,19 +45,23 @@ func (r *Replica) applyEntries(message *raftpb.Message) error {
 // applyCommands applies entries in one batch, until that is full or an entry changes
 // the descriptor. It returns their number, and the header of such an entry or nil.
 func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, *wire.RaftEntryHeader, error) {
-	results, change, err := r.writeCommands(entries)
+	var outcome error
+	if r.GetDescriptor().IsFrozen() {
+		outcome = ErrFrozen
+	}
+	results, change, err := r.writeCommands(entries, outcome != nil)
 	if err != nil {
 		return 0, nil, err
 	}
 	for i, result := range results {
 		if p := r.takeProposal(entries[i]); p != nil {
-			r.completeProposal(p, result, nil)
+			r.completeProposal(p, result, outcome)
 		}
 	}
 	return len(results), change, nil
 }
 
-func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change *wire.RaftEntryHeader, err error) {
+func (r *Replica) writeCommands(entries []*raftpb.Entry, isFrozen bool) (results []any, change *wire.RaftEntryHeader, err error) {
 	// A batch that grows is copied each time. A power of two lets the next one reuse the memory.
 	var estimatedBytes uint
 	for _, entry := range entries {
@@ -83,7 +87,7 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 			break
 		}
 		var result any
-		if command != nil && !r.LacksRows() {
+		if command != nil && !r.LacksRows() && !isFrozen {
 			batchStart := batch.Len()
 			if result, err = r.stateMachine.Apply(batch, r.GetDescriptor(), command); err != nil {
 				return nil, nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
@@ -122,7 +126,7 @@ func (r *Replica) skipToIndex(index uint64) error {
 	return err
 }
 
-// applyChange applies a split or a membership change if it is based on the current generation.
+// applyChange applies a change of the descriptor if it is based on the current generation.
 func (r *Replica) applyChange(entry *raftpb.Entry, change *wire.RaftEntryHeader) (err error) {
 	p := r.takeProposal(entry)
 	var outcome error

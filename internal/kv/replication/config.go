@@ -59,7 +59,7 @@ type Config struct {
 // replica's write lock, which is held from the first Apply of a batch until that
 // batch is committed. An error stops the host.
 type StateMachine interface {
-	// Load is called after a start, a snapshot and a split (on both halves), once
+	// Load is called after a start, a snapshot, a merge and a split (on both halves), once
 	// the engine holds the rows. state is nil for a new range.
 	Load(descriptor *wire.RangeDescriptor, state []byte) error
 	// Apply must be deterministic. batch is indexed. command must not be modified.
@@ -70,6 +70,11 @@ type StateMachine interface {
 	EncodeSplitState() []byte
 	// PrepareSplit may add rows of right, the right half of a split, to batch.
 	PrepareSplit(batch *engine.Batch, right *wire.RangeDescriptor) error
+	// CheckMerge returns an error if a merge should not begin now. It runs under the read lock.
+	CheckMerge() error
+	// PrepareMerge returns the state with which the successor of this range and of right begins, and may change
+	// their rows in batch. It must be deterministic. It runs once both replicas have stopped, without their locks.
+	PrepareMerge(batch *engine.Batch, right StateMachine) ([]byte, error)
 }
 
 // RowObserver is told when rows enter or leave the node other than by a command,

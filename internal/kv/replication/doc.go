@@ -56,6 +56,27 @@
 // carries the next descriptor, and applies only to the generation before it.
 // Replica IDs are never reused, and a removed replica leaves a tombstone.
 //
+// # Merges
+//
+// A merge replaces two adjacent ranges, whose voters are on the same nodes, with a successor
+// that has a new ID and a new log. No range ever grows, and no row moves. The leader of both (merge.go)
+//
+//   - freezes the right range, with a descriptor that names the generation of the left one,
+//   - waits until every member has durably applied that, and
+//   - commits the last descriptor of the left range, which is frozen too and names the successor.
+//
+// A node that has both frozen replicas then replaces them in one batch (merge_successor.go).
+// Any other waits for a snapshot of the successor. The invariants are:
+//
+//  1. A frozen range applies no command and answers no read, and the leases that it lent
+//     have ended. Its rows and its state are therefore final, and equal on every member.
+//  2. The change that follows the named generation of the left range decides the merge. Its
+//     leader aborts a merge that it does not run, with a change of only the generation.
+//  3. The right range is unfrozen only after a later descriptor of its left neighbor has no successor.
+//  4. A node creates a replica of the successor, by either way, in the batch that replaces its replicas of the
+//     former ranges by tombstones. Once the successor has committed an entry, those have no majority.
+//  5. A former replica otherwise loses its rows only if a later range has its first group and excludes the node.
+//
 // # Restored disks
 //
 // Each synced write advances the node's write counter, which every message
@@ -76,7 +97,7 @@
 //
 // # Lock order
 //
-//	Replica.mutex (the left half of a split, then the right half)
+//	Replica.mutex (in group order, and then an uninitialized replica)
 //	Replica.stateMutex (in the same order)
 //	replicaTable.mutex
 //	Host.peerMutex, peer.mutex

@@ -1,11 +1,16 @@
 package replication
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 var (
 	// ErrNotLeader means that the replica does not lead its range. A proposal
 	// that fails with it is never applied.
 	ErrNotLeader = errors.New("replica is not the leader of its range")
+	// ErrFrozen is the ErrNotLeader of a range that takes part in a merge.
+	ErrFrozen = fmt.Errorf("range is frozen for a merge: %w", ErrNotLeader)
 	// ErrUnknownOutcome means that the replica lost leadership or stopped after it
 	// accepted a proposal, which may still be applied.
 	ErrUnknownOutcome = errors.New("outcome of the proposal is unknown")

@@ -44,6 +44,7 @@ type Host struct {
 
 	snapshotSender   *snapshotSender
 	snapshotReceiver *snapshotReceiver
+	merger           Merger
 
 	peerMutex sync.RWMutex
 	peers     map[uint64]*peer
@@ -104,6 +105,7 @@ func Open(config Config) (*Host, error) {
 		h.firstVoteTime = h.readClock() + liveness.Duration
 	}
 	h.snapshotSender, h.snapshotReceiver = newSnapshotSender(h), newSnapshotReceiver(h)
+	h.merger.host = h
 	h.tasks, h.ctx = concurrent.NewGroup()
 	h.logWriter = startLogWriter(h)
 	if err := h.loadRecords(records); err != nil {
@@ -117,6 +119,7 @@ func Open(config Config) (*Host, error) {
 	rpc.Handle(config.Server, methodOfferSnapshot, h.snapshotReceiver.handleSnapshotOffer)
 	rpc.Handle(config.Server, methodFetchSnapshotPage, h.snapshotSender.handleSnapshotPage)
 	rpc.Handle(config.Server, methodListPositions, h.handleListPositions)
+	rpc.Handle(config.Server, methodConfirmDescriptor, h.merger.handleConfirmation)
 	rpc.Handle(config.Server, methodProbeLink, handleLinkProbe)
 	h.tasks.StartTask(h.runHeartbeats)
 	h.tasks.StartTask(h.runLinkProbes)

@@ -57,9 +57,9 @@ func (l *leadership) hasLease() bool {
 	return l.isReady && !l.hasPendingChange && !l.hasSentTimeoutNow
 }
 
-// isDelegable is false while a transfer or a change of the descriptor waits.
+// isDelegable is false while a transfer or a change of the descriptor waits, and during a merge.
 func (l *leadership) isDelegable() bool {
-	return l.hasLease() && l.transfer == nil && l.deferredChange == nil && !isJoint(l.route.Range)
+	return l.hasLease() && l.transfer == nil && l.deferredChange == nil && !isJoint(l.route.Range) && !l.route.Range.IsFrozen()
 }
 
 // acceptsChange reports whether a descriptor may be proposed.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +42,14 @@ func isBelowPosition(term, index uint64, position *wire.ReplicaPosition) bool {
 }
 
 func (h *Host) raiseLogFloors(positions []*wire.ReplicaPosition) {
+	// A merge has deleted the peer's logs of the former ranges. Their replicas wait for its snapshot instead.
+	for _, position := range slices.Clone(positions) {
+		for _, r := range h.replicas.listOverlapping(position.Range) {
+			if former := r.GetDescriptor(); position.Range.ProvesMergeOf(former) && !position.LacksRows {
+				positions = append(positions, &wire.ReplicaPosition{NodeId: position.NodeId, Range: former, LastTerm: math.MaxUint64})
+			}
+		}
+	}
 	for {
 		previous, floors := h.logFloors.Load(), logFloors{}
 		if previous != nil {

@@ -42,6 +42,12 @@ func (m *registerMachine) Load(_ *wire.RangeDescriptor, state []byte) error {
 func (m *registerMachine) EncodeState() []byte                                     { return binary.BigEndian.AppendUint32(nil, m.checksum) }
 func (m *registerMachine) PrepareSplit(*engine.Batch, *wire.RangeDescriptor) error { return nil }
 
+func (m *registerMachine) CheckMerge() error { return nil }
+
+func (m *registerMachine) PrepareMerge(_ *engine.Batch, right StateMachine) ([]byte, error) {
+	return binary.BigEndian.AppendUint32(nil, wire.ComputeChecksum(slices.Concat(m.EncodeState(), right.EncodeState()))), nil
+}
+
 func (m *registerMachine) EncodeSplitState() []byte { return m.EncodeState() }
 
 func (m *registerMachine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, command []byte) (any, error) {

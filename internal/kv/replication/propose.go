@@ -111,6 +111,8 @@ func (r *Replica) admitRequests(proposals []*proposal, read *readBatch) {
 		switch {
 		case p.requiredTerm != 0 && p.requiredTerm != l.term:
 			r.completeProposal(p, nil, ErrNotLeader)
+		case p.descriptor == nil && r.GetDescriptor().IsFrozen():
+			r.completeProposal(p, nil, ErrFrozen)
 		case p.descriptor == nil:
 			l.waiting = append(l.waiting, p)
 		case !r.lease.getLeadership().acceptsChange() || p.descriptor.Generation != r.GetDescriptor().Generation+1:

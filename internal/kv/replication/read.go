@@ -27,12 +27,18 @@ func (r *Replica) View(view func(*wire.RangeDescriptor) error) error {
 // Read is a linearizable View on the leader, and fails with ErrNotLeader on any
 // other replica. view may run twice; only its last run counts.
 func (r *Replica) Read(ctx context.Context, view func(*wire.RangeDescriptor) error) error {
+	viewUnfrozen := func(descriptor *wire.RangeDescriptor) error {
+		if descriptor.IsFrozen() {
+			return ErrFrozen
+		}
+		return view(descriptor)
+	}
 	before := r.lease.getLeadership()
 	if !before.isLeader() || r.host.ctx.Err() != nil {
 		return ErrNotLeader
 	}
 	if before.hasLease() {
-		err := r.View(view)
+		err := r.View(viewUnfrozen)
 		// The lease is checked afterwards, because the process may pause at any instruction.
 		if after := r.lease.getLeadership(); after.route.Term == before.route.Term && after.isLeaseValid(r.host.readClock()) {
 			return err
@@ -41,7 +47,7 @@ func (r *Replica) Read(ctx context.Context, view func(*wire.RangeDescriptor) err
 	if err := r.waitForReadIndex(ctx); err != nil {
 		return err
 	}
-	return r.View(view)
+	return r.View(viewUnfrozen)
 }
 
 // readBatch is one ReadIndex request. Callers join it only while it is in the

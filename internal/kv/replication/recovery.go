@@ -179,19 +179,23 @@ func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
 	return err
 }
 
-// applyStoredCommands applies the log up to lastIndex without Raft. It skips splits and membership changes.
+// applyStoredCommands applies the log up to lastIndex without Raft. A change of the descriptor only freezes or unfreezes the range.
 func (r *Replica) applyStoredCommands(lastIndex uint64) error {
+	latest := r.GetDescriptor()
 	for index, endIndex := r.appliedIndex+1, lastIndex+1; index < endIndex; {
 		entries, err := r.log.Entries(index, endIndex, maxApplyBatchBytes)
 		if err != nil {
 			return err
 		}
-		results, change, err := r.writeCommands(entries)
+		results, change, err := r.writeCommands(entries, latest.IsFrozen())
 		if err != nil {
 			return err
 		}
 		if index += uint64(len(results)); change != nil {
 			index++
+		}
+		if change.GetRange().GetGeneration() == latest.Generation+1 {
+			latest = change.Range
 		}
 	}
 	return nil

@@ -12,10 +12,15 @@ import (
 
 // ObserveDescriptor removes the local replica of a range if descriptor, which
 // must have been committed, excludes it. A replica normally learns of its removal
-// from another member; this covers one whose known members have all left too.
+// from another member; this covers one whose known members have all left too, or have merged its range.
 func (h *Host) ObserveDescriptor(descriptor *wire.RangeDescriptor) {
 	if r, _ := h.replicas.find(descriptor.RangeId, 0); r != nil && provesRemoval(descriptor, r.replicaID) {
 		r.post(func(inbox *inbox) { inbox.isRemoved = true })
+	}
+	for _, r := range h.replicas.listOverlapping(descriptor) {
+		if descriptor.ProvesMergeOf(r.GetDescriptor()) && descriptor.FindReplica(h.config.NodeID) == nil {
+			r.post(func(inbox *inbox) { inbox.isRemoved = true })
+		}
 	}
 }
 
@@ -57,26 +62,55 @@ func (r *Replica) destroy() error {
 
 // replaceWithTombstone is destroy with disposeRows in charge of the replica's rows.
 func (r *Replica) replaceWithTombstone(durability engine.Durability, disposeRows func(*engine.Batch) error) error {
-	tombstone := &wire.RaftTombstone{NextReplicaId: r.replicaID + 1, WriteCounter: r.host.logWriter.counterValue.Load()}
-	r.shutDown()
-	descriptor := r.GetDescriptor()
+	replicas := replicaList{r}
+	replicas.shutDown()
 	err := r.host.config.Engine.WriteBatch(durability, func(batch *engine.Batch) error {
-		return errors.Join(
-			disposeRows(batch),
+		return errors.Join(disposeRows(batch), replicas.writeTombstones(batch))
+	})
+	if err != nil {
+		return fmt.Errorf("remove replica %d: %w", r.replicaID, err)
+	}
+	replicas.unregister()
+	return nil
+}
+
+// replicaList holds replicas that one batch removes. Its methods are the steps of that removal, and require the mutex of each.
+type replicaList []*Replica
+
+func (l replicaList) shutDown() {
+	for _, r := range l {
+		r.shutDown()
+	}
+}
+
+func (l replicaList) deleteRows(batch *engine.Batch) (err error) {
+	for _, r := range l {
+		err = errors.Join(err, r.host.deleteRows(batch, r.GetDescriptor()))
+	}
+	return err
+}
+
+func (l replicaList) writeTombstones(batch *engine.Batch) (err error) {
+	for _, r := range l {
+		tombstone := &wire.RaftTombstone{NextReplicaId: r.replicaID + 1, WriteCounter: r.host.logWriter.counterValue.Load()}
+		err = errors.Join(
+			err,
 			r.log.Destroy(batch),
 			batch.Delete(encodeRecordKey(recordApplied, r.rangeID)),
 			batch.Delete(encodeRecordKey(recordDescriptor, r.rangeID)),
 			batch.Delete(encodeRecordKey(recordHardState, r.rangeID)),
 			writeLacksRows(batch, r.rangeID, false),
 			raftlog.WriteMessage(batch, encodeRecordKey(recordTombstone, r.rangeID), tombstone))
-	})
-	if err != nil {
-		return fmt.Errorf("remove replica %d: %w", r.replicaID, err)
 	}
-	r.host.updatePeers(r, descriptor, nil)
-	r.host.replicas.remove(r, tombstone.NextReplicaId)
-	r.host.logger.Debug("removed replica", "range_id", r.rangeID, "replica_id", r.replicaID)
-	return nil
+	return err
+}
+
+func (l replicaList) unregister() {
+	for _, r := range l {
+		r.host.updatePeers(r, r.GetDescriptor(), nil)
+		r.host.replicas.remove(r, r.replicaID+1)
+		r.host.logger.Debug("removed replica", "range_id", r.rangeID, "replica_id", r.replicaID)
+	}
 }
 
 // deleteRows deletes the rows of descriptor, which may be nil.

@@ -161,6 +161,9 @@ func (r *Replica) setDescriptor(descriptor *wire.RangeDescriptor) {
 		r.senderNodeIDs = map[uint64]uint64{promise.leaderID: promise.peer.nodeID}
 	}
 	r.setRoute(descriptor)
+	if descriptor.IsFrozen() {
+		r.host.merger.watchReplica(r, descriptor)
+	}
 }
 
 func (r *Replica) rememberSender(replicaID, nodeID uint64) {

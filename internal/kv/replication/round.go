@@ -97,7 +97,10 @@ func (r *Replica) runRound(inbox *inbox) error {
 		return err
 	}
 	r.setTimer(deadline)
-	return r.drainReadyUntilInput()
+	if err := r.drainReadyUntilInput(); err != nil || r.isShutDown {
+		return err
+	}
+	return r.host.merger.createSuccessor(r)
 }
 
 // startRaft creates r.raft if it is nil. The library is never ticked, and its

@@ -44,11 +44,7 @@ func (r *Replica) SetCode(ctx context.Context, generation uint64, code *wire.Era
 	if err != nil {
 		return err
 	}
-	entry, err := raftlog.NewEntry(&wire.RaftEntryHeader{Range: next}, nil)
-	if err == nil {
-		_, err = r.propose(&proposal{ctx: ctx, entry: entry, descriptor: next})
-	}
-	return err
+	return proposeDescriptor(ctx, r, next)
 }
 
 func assignSlots(descriptor *wire.RangeDescriptor) error {

@@ -102,7 +102,9 @@ func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.Raft
 	var byteCount int64
 	defer func() { s.stagedBytes.Add(-byteCount) }()
 	if err = s.stageSnapshot(ctx, offer, &byteCount); err == nil {
-		err = s.runWithReplica(message, func(r *Replica) error { return s.stepSnapshot(r, offer) })
+		err = s.host.merger.runWithMergedReplicas(message.Range, func() error {
+			return s.runWithReplica(message, func(r *Replica) error { return s.stepSnapshot(r, offer) })
+		})
 	}
 	if s.host.ctx.Err() != nil {
 		return errHostNotRunning // The next start completes or discards the staged rows.
@@ -164,15 +166,21 @@ func (s *snapshotReceiver) installSnapshot(r *Replica, offer *wire.RaftSnapshotO
 	})
 }
 
-// installRows replaces the state by the staged rows. The first batch is the
-// commit point: after a crash, the next start moves the remaining rows.
+// installRows replaces the state, and the replicas that have missed a merge, by the staged rows.
+// The first batch is the commit point: after a crash, the next start moves the remaining rows.
 func (s *snapshotReceiver) installRows(r *Replica, offer *wire.RaftSnapshotOffer, writeRaftState func(*engine.Batch) error) error {
 	message := offer.Message
+	merged := s.host.replicas.listOverlapping(message.Range) // runWithMergedReplicas has locked them.
+	if merged.shutDown(); len(merged) > 0 {
+		s.host.logger.Debug("a snapshot replaces replicas that have missed a merge", "range_id", r.rangeID)
+	}
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	err := s.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		return errors.Join(
 			s.host.deleteRows(batch, r.GetDescriptor()),
+			merged.deleteRows(batch),
+			merged.writeTombstones(batch),
 			writeRaftState(batch),
 			writeLacksRows(batch, r.rangeID, false),
 			writeRangeState(batch, message.Range, message.Index, offer.State),
@@ -184,6 +192,7 @@ func (s *snapshotReceiver) installRows(r *Replica, offer *wire.RaftSnapshotOffer
 	if err := s.drainStagedRows(r.rangeID, message.Range); err != nil {
 		return err
 	}
+	defer merged.unregister()
 	r.needsSync = true
 	r.lacksRows.Store(false)
 	s.host.logger.Debug("installed snapshot", "range_id", r.rangeID, "index", message.Index)

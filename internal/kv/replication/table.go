@@ -70,8 +70,9 @@ func (t *replicaTable) remove(replica *Replica, nextReplicaID uint64) {
 	defer t.mutex.Unlock()
 	t.tombstones[replica.rangeID] = nextReplicaID
 	delete(t.byRangeID, replica.rangeID)
-	if descriptor := replica.GetDescriptor(); descriptor != nil {
-		t.byGroup.Delete(indexItem{firstGroup: descriptor.FirstGroup})
+	// The successor of a merge may already have taken over the item.
+	if item, _ := t.byGroup.Get(indexItem{firstGroup: replica.GetDescriptor().GetFirstGroup()}); item.replica == replica {
+		t.byGroup.Delete(item)
 	}
 }
 
@@ -105,9 +106,27 @@ func (t *replicaTable) listAll() []*Replica {
 	return slices.Collect(maps.Values(t.byRangeID))
 }
 
-// reserve claims the bounds of descriptor for a snapshot until release. It fails
-// if they overlap another snapshot or a replica of another range, and asks such
-// a replica to check that it is still a member.
+// listOverlapping returns the replicas of other ranges that share a group with descriptor, in group order.
+func (t *replicaTable) listOverlapping(descriptor *wire.RangeDescriptor) replicaList {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.listOverlappingLocked(descriptor)
+}
+
+func (t *replicaTable) listOverlappingLocked(descriptor *wire.RangeDescriptor) (replicas replicaList) {
+	t.byGroup.DescendLessOrEqual(indexItem{firstGroup: descriptor.LastGroup}, func(item indexItem) bool {
+		if item.replica.rangeID != descriptor.RangeId && item.replica.GetDescriptor().OverlapsRange(descriptor) {
+			replicas = append(replicas, item.replica)
+		}
+		return item.firstGroup > descriptor.FirstGroup
+	})
+	slices.Reverse(replicas)
+	return replicas
+}
+
+// reserve claims the bounds of descriptor for a snapshot until release. It fails if they
+// overlap another snapshot, or a replica of another range that may still exist. It asks
+// such a replica to check that it is still a member.
 func (t *replicaTable) reserve(descriptor *wire.RangeDescriptor) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -117,13 +136,12 @@ func (t *replicaTable) reserve(descriptor *wire.RangeDescriptor) error {
 		}
 	}
 	var err error
-	t.byGroup.DescendLessOrEqual(indexItem{firstGroup: descriptor.LastGroup}, func(item indexItem) bool {
-		if item.replica.rangeID != descriptor.RangeId && item.replica.GetDescriptor().OverlapsRange(descriptor) {
-			err = fmt.Errorf("snapshot of range %x overlaps the replica of range %x", descriptor.RangeId, item.replica.rangeID)
-			item.replica.post(func(inbox *inbox) { inbox.blocksSnapshot = true })
+	for _, replica := range t.listOverlappingLocked(descriptor) {
+		if !descriptor.ProvesMergeOf(replica.GetDescriptor()) {
+			err = fmt.Errorf("snapshot of range %x overlaps the replica of range %x", descriptor.RangeId, replica.rangeID)
+			replica.post(func(inbox *inbox) { inbox.blocksSnapshot = true })
 		}
-		return item.firstGroup > descriptor.FirstGroup
-	})
+	}
 	if err == nil {
 		t.reservations[descriptor.RangeId] = descriptor
 	}
