@@ -22,6 +22,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 	"github.com/nereidfs/nereid/internal/verify/simulation/runner"
@@ -55,6 +56,7 @@ type simulation struct {
 	workloads []workload
 	faults    faultState
 	coding    codingObservations
+	merges    mergeCounts
 	// clients holds the clients that have not crashed.
 	clients            []*client
 	startedClientCount int
@@ -62,6 +64,8 @@ type simulation struct {
 	fileSystems []*fs.FileSystem
 	// lockHolder is the last client that took a lock or began a stream, for faults to aim at.
 	lockHolder *client
+	// mergingReplica is nil, or the right leader of the merge in progress, for faults to aim at.
+	mergingReplica *replication.Replica
 	// inodes holds the inodes that workloads have created, for range faults to aim at.
 	inodes []uint64
 	// snapshotWorkload is nil, or one of workloads. snapshotCount counts the creations that succeeded during the faults.
@@ -92,9 +96,9 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	debug.SetGCPercent(200)
 	stepCount := s.history.checkLinearizability(s.reportViolation)
 	// lastRandom depends on the number of scheduling decisions, so it reveals a divergence that no call saw.
-	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s %s snapshots=%d steps=%d\n",
+	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s %s %s snapshots=%d steps=%d\n",
 		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count,
-		s.formatDelegationCounts(), s.formatCodingCounts(), s.snapshotCount, stepCount)
+		s.formatDelegationCounts(), s.formatCodingCounts(), s.merges, s.snapshotCount, stepCount)
 }
 
 // checkAllocations finds a busy retry loop that advances virtual time. Unlike a timeout, it does not depend on the load of the machine.
@@ -145,6 +149,7 @@ func (d corruptionDetector) Write(line []byte) (int, error) {
 		d.simulation.reportViolation("recovery", "%s", bytes.TrimSpace(line))
 	}
 	d.simulation.observeCorruptPart(line)
+	d.simulation.merges.observeLogLine(line)
 	return d.output.Write(line)
 }
 
@@ -192,7 +197,7 @@ func (s *simulation) runScenario(seed uint64) {
 	defer stopMonitor()
 	monitor.Go(func() { s.monitorPayloads(ctx) })
 	s.runFaultPhase()
-	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkSnapshots, s.checkRecoding, s.checkUsage, s.checkFilesystem, s.checkDelegationsEnd, stopMonitor, s.checkLeaks} {
+	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkMergesEnd, s.checkSnapshots, s.checkRecoding, s.checkUsage, s.checkFilesystem, s.checkDelegationsEnd, stopMonitor, s.checkLeaks} {
 		if !s.t.Failed() {
 			check()
 		}
@@ -211,6 +216,9 @@ func (s *simulation) startCluster(seed uint64) {
 			// The node starts on this goroutine, whose caller leaves the process again.
 			s.scheduler.SetProcess(getNodeProcess(index))
 			config.SplitBytes, config.RepairDelay = s.scenario.SplitBytes, s.scenario.RepairDelay
+			if s.scenario.MergesRanges {
+				config.MergeDelay = mergeDelay
+			}
 			config.OnRestartRequest = func() { s.requestRestart(index) }
 			config.FS = slowFS{
 				FS: s.injectReadErrors(config.FS, index), waitForDisk: func() { s.waitForDisk(index) },
@@ -255,6 +263,9 @@ func (s *simulation) runFaultPhase() {
 		s.startClient()
 	}
 	s.workers.Go(s.monitorLogVoters)
+	if s.scenario.MergesRanges {
+		s.workers.Go(s.injectMerges)
+	}
 	s.injectFaults()
 	<-s.faultPhase.Done()
 	time.Sleep(time.Until(s.faults.lastDeliveryTime))

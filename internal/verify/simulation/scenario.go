@@ -7,6 +7,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/verify/simulation/runner"
 )
 
 // scenario holds what a seed decides before the cluster starts. Its fields are exported for the log.
@@ -38,7 +39,7 @@ type scenario struct {
 	// FaultInterval bounds the time between two faults of one injector.
 	FaultInterval               time.Duration
 	ChecksRecoding, ChecksLeaks bool
-	HasSlowNodes                bool
+	HasSlowNodes, MergesRanges  bool
 }
 
 func drawScenario(seed uint64) scenario {
@@ -77,7 +78,7 @@ func drawScenario(seed uint64) scenario {
 	for _, kind := range drawSubset(drawElement(0.1, 0.2, 0.4), kinds...) {
 		s.Faults = append(s.Faults, kind.name)
 	}
-	s.UsesRelays = drawBool(0.5)
+	s.UsesRelays, s.MergesRanges = drawBool(0.5), runner.MergesRanges(seed)
 	if s.HasSlowNodes = seed >= firstSlowNodeSeed; s.HasSlowNodes {
 		for _, kind := range drawSubset(0.5, slowNodeFaults...) {
 			s.Faults = append(s.Faults, kind.name)

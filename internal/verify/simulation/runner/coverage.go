@@ -17,7 +17,7 @@ var requiredEvents = []string{
 }
 
 // seedClassEvents are required only of the seeds that enable them, from minClassSeedCount such seeds on.
-var seedClassEvents = map[string]func(seed uint64) bool{"snapshots": TakesSnapshots}
+var seedClassEvents = map[string]func(seed uint64) bool{"snapshots": TakesSnapshots, "merges": MergesRanges}
 
 const (
 	minClassSeedCount = 10

@@ -15,6 +15,7 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	const seedCount, replayCount = 40, 8
 	const firstSlowNodeSeed, slowNodeSeedCount = 1_000_000_000, 10
 	const firstSnapshotSeed, snapshotSeedCount = 500_000_000, 10
+	const firstMergeSeed, mergeSeedCount = 750_000_000, 5
 	binary, err := Build(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	summaries := map[uint64]string{}
@@ -32,6 +33,7 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	require.NoError(t, coverage.CheckEvents(seedCount))
 	runSeeds(firstSlowNodeSeed, slowNodeSeedCount)
 	require.Positive(t, runSeeds(firstSnapshotSeed, snapshotSeedCount)["snapshots"])
+	require.Positive(t, runSeeds(firstMergeSeed, mergeSeedCount)["merges"])
 
 	// Printing the log changes the timing and the addresses of the process, and must change nothing else.
 	for seed := uint64(1); seed <= replayCount; seed++ {
