@@ -47,13 +47,13 @@ The left range runs until the commit, so `Machine.MergeWith` must accept any two
 
 ## Results
 
-1,500 seeds of the final code passed: 600 from 750000500, 400 from 250000500, and 250 each from 1250000000 and 1750000000. They had 15,618 merges, 1,114 aborts, and 848 snapshots to nodes that had missed a merge. The planted bugs `snapshots-dropped`, `proposers-forgotten`, `unfrozen-without-abort` and `stale-rows-kept` each failed within four seeds.
+1,500 seeds of the final code passed: 600 from 750000500, 400 from 250000500, and 250 each from 1250000000 and 1750000000. They had 15,618 merges, 1,114 aborts, and 848 snapshots to nodes that had missed a merge. The planted bugs `snapshots-dropped`, `proposers-forgotten`, `unfrozen-without-abort` and `stale-rows-kept` each failed within six seeds, and `frozen-range-read` at the 88th.
 
 In virtual time, with a round trip of 10 ms and read leases on both ranges, the longest write and read across a merge took 94 to 125 ms together (five runs).
 
 ## Limits
 
 - The boundaries of the initial layout stay. A cluster that has grown shrinks to those when it is emptied.
-- Data ranges report no load, so only their size counts.
+- Data ranges report no load, so only their size counts. A small one that has split for its request rate can merge, and split again, every 10 minutes.
 - A merge needs an answer from every voter within 0.5 s.
 - Each former range leaves a tombstone on its nodes, and each former boundary an entry in the gossip log until a restart.
