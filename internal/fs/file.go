@@ -34,8 +34,6 @@ type File struct {
 	isClosed    atomic.Bool
 	// fenceSessionID, if not nil, replaces the session of the file's own locks. See fenceByHolders.
 	fenceSessionID *uint64
-	// sealedChangeTime is 0 before Seal.
-	sealedChangeTime int64
 }
 
 // newFile adds a handle to the open table. It must precede the read or the
@@ -66,7 +64,6 @@ func (file *File) Close(ctx context.Context) error {
 	}
 	defer file.fileSystem.openTable.removeHandle(file.open)
 	_ = file.Flush(ctx) // The file is closed.
-	file.unseal(ctx)
 	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file })
 }
 
@@ -131,15 +128,11 @@ func (file *File) openView(ctx context.Context, offset, length int64, needsHeade
 		file.fileSystem.prefetcher.prefetchListedBytes(ctx, file.GetInode())
 	}
 	openView := file.reader.OpenBytesView
-	if needsHeader || file.sealedChangeTime != 0 {
+	if needsHeader {
 		openView = file.reader.OpenView
 	}
 	view, err := openView(ctx, offset, length)
 	if err != nil {
-		return nil, err
-	}
-	if err := file.checkSeal(view); err != nil {
-		view.Close()
 		return nil, err
 	}
 	return &View{view}, nil

@@ -5,25 +5,16 @@ package fs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
-)
-
-const (
-	// sealReleaseTimeout outlasts the removal of a seal after its close, for which no program waits.
-	sealReleaseTimeout = 3 * time.Second
-	sealPollInterval   = 50 * time.Millisecond
 )
 
 func newImmutableError(inode uint64) error {
@@ -72,45 +63,22 @@ func (a *attempt) putsAccess(inode uint64) bool {
 }
 
 // SetImmutable sets or clears the flag that makes every other change of a regular file or a directory fail with EPERM.
-// Clearing it fails with EBUSY while the file has sealed Files, apart from ownSealCount of this client, which then fail.
-func (f *FileSystem) SetImmutable(ctx context.Context, credentials Credentials, inode uint64, isImmutable bool, ownSealCount int) error {
-	open := f.openTable.addHandle(inode)
-	defer f.openTable.removeHandle(open)
-	for startTime := time.Now(); ; {
-		err := open.runExclusively(ctx, func(ctx context.Context) error {
-			_, err := f.runTransaction(ctx, inode, func(a *attempt) error {
-				return f.planImmutability(a, credentials, open, isImmutable, ownSealCount)
-			})
-			return err
-		})
-		if !errors.Is(err, syscall.EBUSY) || time.Since(startTime) >= sealReleaseTimeout || !clock.Sleep(ctx, sealPollInterval) {
-			return err
-		}
-	}
-}
-
-func (f *FileSystem) planImmutability(a *attempt, credentials Credentials, open *openInode, isImmutable bool, ownSealCount int) error {
-	a.allowsSpeculation, a.changesImmutability = false, true
-	access, err := a.getAccess(open.inode)
-	if err != nil {
-		return err
-	}
-	if err := credentials.checkOwner(access); err != nil || access.isImmutable == isImmutable {
-		return err
-	}
-	if !credentials.isCapable(unix.CAP_LINUX_IMMUTABLE, CapabilityScope{}) {
-		return fmt.Errorf("user %d lacks CAP_LINUX_IMMUTABLE: %w", credentials.UserID, syscall.EPERM)
-	}
-	update := buildStatUpdate(open.inode, kvclient.SetField(schema.StatFieldImmutability, schema.Sealable))
-	if !isImmutable {
-		excludesSeals, err := f.excludeSeals(a.ctx, open, ownSealCount)
+func (f *FileSystem) SetImmutable(ctx context.Context, credentials Credentials, inode uint64, isImmutable bool) error {
+	_, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+		access, err := a.getAccess(inode)
 		if err != nil {
 			return err
 		}
-		update = buildStatUpdate(open.inode, kvclient.SetField(schema.StatFieldImmutability, 0)).WithConditions(excludesSeals)
-	}
-	access.isImmutable = isImmutable
-	a.putAccess(access)
-	a.addMutations(update)
-	return nil
+		if err := credentials.checkOwner(access); err != nil || access.isImmutable == isImmutable {
+			return err
+		}
+		if !credentials.isCapable(unix.CAP_LINUX_IMMUTABLE, CapabilityScope{}) {
+			return fmt.Errorf("user %d lacks CAP_LINUX_IMMUTABLE: %w", credentials.UserID, syscall.EPERM)
+		}
+		access.isImmutable, a.changesImmutability = isImmutable, true
+		a.putAccess(access)
+		a.addMutations(buildStatUpdate(inode, kvclient.SetField(schema.StatFieldIsImmutable, access.encode().GetField(schema.AccessFieldIsImmutable))))
+		return nil
+	})
+	return err
 }

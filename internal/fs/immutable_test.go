@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,14 +13,7 @@ import (
 )
 
 func (c *testClient) setImmutable(inode uint64, isImmutable bool) error {
-	return c.SetImmutable(c.t.Context(), superuser, inode, isImmutable, 0)
-}
-
-// openAndSeal returns the file even if Seal has failed.
-func (c *testClient) openAndSeal(inode uint64) (*fs.File, error) {
-	file, attributes, err := c.OpenFile(c.t.Context(), superuser, inode, syscall.O_RDONLY)
-	require.NoError(c.t, err)
-	return file, file.Seal(c.t.Context(), attributes)
+	return c.SetImmutable(c.t.Context(), superuser, inode, isImmutable)
 }
 
 func TestImmutableInodeRefusesEveryChangeOfAClientWithOutdatedCaches(t *testing.T) {
@@ -103,55 +95,8 @@ func TestOwnerCannotChangeTheImmutableFlag(t *testing.T) {
 		inode := client.writeFile("/file", nil)
 		require.NoError(t, getError(client.SetAttributes(t.Context(), superuser, inode, fs.AttributeChanges{UserID: &owner.UserID})))
 		for _, isImmutable := range []bool{true, false} {
-			assertErrno(t, syscall.EPERM, client.SetImmutable(t.Context(), owner, inode, isImmutable, 0))
+			assertErrno(t, syscall.EPERM, client.SetImmutable(t.Context(), owner, inode, isImmutable))
 			require.NoError(t, client.setImmutable(inode, isImmutable))
 		}
-	})
-}
-
-func TestSealLastsUntilItsLastCloseOrTheEndOfItsSession(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		administrator, reader := cluster.openClient(), cluster.openClient()
-		inode := administrator.writeFile("/file", []byte("old"))
-		openSealed := func() *fs.File {
-			require.NoError(t, administrator.setImmutable(inode, true))
-			file, err := reader.openAndSeal(inode)
-			require.NoError(t, err)
-			return file
-		}
-		for _, file := range []*fs.File{openSealed(), openSealed()} {
-			assertErrno(t, syscall.EBUSY, administrator.setImmutable(inode, false))
-			assertErrno(t, syscall.EBUSY, reader.setImmutable(inode, false))
-			require.Equal(t, "old", string(readAll(t, file)))
-			require.NoError(t, file.Close(t.Context()))
-		}
-		require.NoError(t, administrator.setImmutable(inode, false))
-
-		file := openSealed()
-		cluster.Network.Isolate(reader.process.Name)
-		cluster.WaitUntil("the seal has ended", func() bool { return administrator.setImmutable(inode, false) == nil })
-		administrator.writeFile("/file", []byte("new"))
-		cluster.Heal()
-		require.Equal(t, "new", string(readAll(t, openSealed())))
-		assertErrno(t, syscall.ESTALE, getError(file.ReadAt(t.Context(), make([]byte, 1), 0)))
-	})
-}
-
-func TestSealAndRemovalOfTheFlagNeverBothSucceed(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		administrator, reader := cluster.openClient(), cluster.openClient()
-		inode, outcomes := administrator.writeFile("/file", []byte("old")), map[bool]bool{}
-		cluster.Network.SetAddedLatency(administrator.process.Name, 2*time.Millisecond)
-		for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 3 * time.Millisecond {
-			require.NoError(t, administrator.setImmutable(inode, true))
-			removalErrors := make(chan error)
-			go func() { removalErrors <- administrator.setImmutable(inode, false) }()
-			time.Sleep(delay)
-			file, sealError := reader.openAndSeal(inode)
-			require.NotEqual(t, sealError == nil, <-removalErrors == nil, "after %v", delay)
-			outcomes[sealError == nil] = true
-			require.NoError(t, file.Close(t.Context()))
-		}
-		assert.Len(t, outcomes, 2)
 	})
 }

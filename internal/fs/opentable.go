@@ -32,8 +32,6 @@ type openInode struct {
 	callTimeout time.Duration
 	// semaphore serializes the changes to the inode's pin and locks.
 	semaphore *clock.CallMutex
-	// seals is guarded by semaphore.
-	seals sealState
 	// lockWaiters has its own mutex.
 	lockWaiters lockWaiters
 	// cacheMutex guards cacheSet, which is nil while the inode has no Cache.

@@ -43,7 +43,7 @@ func requireAlive() *wire.Condition {
 var ErrImmutable = fmt.Errorf("the immutable flag is set: %w", syscall.EPERM)
 
 // RequireMutable returns a condition that fails for the stat key of an immutable inode.
-func RequireMutable() *wire.Condition { return kvclient.FieldEquals(schema.StatFieldImmutability, 0) }
+func RequireMutable() *wire.Condition { return kvclient.FieldEquals(schema.StatFieldIsImmutable, 0) }
 
 // buildTouch sets mtime and ctime, on condition that the inode is alive.
 func buildTouch(inode uint64) *wire.Operation {

@@ -22,7 +22,6 @@ type regularFileState struct {
 	cacheOnce      sync.Once
 	sizes          transfer.SizeHistory
 	lockedRequests lockedRequests
-	ioMode         ioMode
 }
 
 // startCaches sets s.mappings and s.sizeCaches. After an error, the server can still be served and closed.

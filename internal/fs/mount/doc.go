@@ -2,7 +2,7 @@
 //
 // Package fs holds every POSIX rule. This package only translates requests, and
 // prevents the kernel from weakening what fs promises. Every file uses direct I/O
-// (but see sealed.go and sizecache/bufferedread.go) and every attribute timeout is zero, which leaves five
+// (but see sizecache/bufferedread.go) and every attribute timeout is zero, which leaves five
 // kinds of kernel state:
 //
 //   - The kernel splits a large read or write into several requests. The first

@@ -41,7 +41,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		}
 		handle := &fileHandle{node: target, file: file, flags: input.Flags, isBuffered: s.needsBufferedReads(input.Pid, input.Flags)}
 		version := attributes.GetContentVersion()
-		return s.addFile(ctx, input.Pid, out, handle, attributes, func() error { return s.getCache(target).PrepareOpen(ctx, version) })
+		return s.addFile(ctx, input.Pid, out, handle, version, func() error { return s.getCache(target).PrepareOpen(ctx, version) })
 	})
 }
 
@@ -82,7 +82,7 @@ func (s *server) addCreatedFile(ctx context.Context, out *fuse.CreateOut, locati
 	created.LastAttributes.Store(attributes)
 	// The kernel has no inode to correct yet, so the reply has the confirmed size instead.
 	var size int64
-	if err := s.addFile(ctx, input.Pid, &out.OpenOut, &fileHandle{node: created, file: file, flags: input.Flags}, attributes, func() (err error) {
+	if err := s.addFile(ctx, input.Pid, &out.OpenOut, &fileHandle{node: created, file: file, flags: input.Flags}, version, func() (err error) {
 		size, err = s.getCache(created).InitializeSize(ctx, version)
 		return err
 	}); err != nil {

@@ -32,7 +32,8 @@ var flagIoctls = map[uint32]flagIoctl{
 	ioctlSetExtendedFlags: {true, extendedImmutableFlag},
 }
 
-// isOpenForIoctl reports whether input is the kernel's own open. Every open of a 64-bit program has O_LARGEFILE.
+// isOpenForIoctl reports whether input is the kernel's own open, which can hold the inode lock, and so must correct no cache.
+// Every open of a 64-bit program has O_LARGEFILE.
 func (s *server) isOpenForIoctl(input *fuse.OpenIn) bool {
 	return input.Flags == unix.O_RDONLY && s.inspector.IsInIoctl(input.Pid)
 }
@@ -65,10 +66,5 @@ func (s *server) setImmutable(ctx context.Context, header *fuse.InHeader, target
 	if err := s.mappings.FlushStores(ctx, target.Inode); err != nil {
 		return err
 	}
-	// The caller's own descriptor must not prevent the change.
-	ownSealCount := 0
-	if target.ioMode.isSealed() {
-		ownSealCount = 1
-	}
-	return s.fileSystem.SetImmutable(ctx, getUncheckedCredentials(header), target.Inode, isImmutable, ownSealCount)
+	return s.fileSystem.SetImmutable(ctx, getUncheckedCredentials(header), target.Inode, isImmutable)
 }

@@ -27,10 +27,8 @@ type fileHandle struct {
 	flags uint32
 	// isBuffered reports that reads use the page cache. See sizecache/bufferedread.go.
 	isBuffered bool
-	// isSealed reports that reads and mappings use the page cache of an immutable file. See sealed.go.
-	isSealed  bool
-	transfers *transfer.File
-	// mapping is nil if the kernel lacks mapping inodes, or if isSealed.
+	transfers  *transfer.File
+	// mapping is nil if the kernel lacks mapping inodes.
 	mapping    *mapping.Handle
 	attachment attachmentState
 }
@@ -51,17 +49,12 @@ func (s *server) needsBufferedReads(threadID, flags uint32) bool {
 	return isOpening
 }
 
-// addFile gives handle, which threadID has opened at attributes, to the kernel once prepareCache has succeeded. Otherwise it closes handle.
-func (s *server) addFile(ctx context.Context, threadID uint32, out *fuse.OpenOut, handle *fileHandle, attributes *fs.Attributes, prepareCache func() error) error {
+// addFile gives handle, which threadID has opened at version, to the kernel once prepareCache has succeeded. Otherwise it closes handle.
+func (s *server) addFile(ctx context.Context, threadID uint32, out *fuse.OpenOut, handle *fileHandle, version fs.ContentVersion, prepareCache func() error) error {
 	<-s.gateStarted // A file that is opened earlier never asks the gate.
 	target, cache := handle.node, s.getCache(handle.node)
 	handle.transfers = transfer.NewFile(handle.file, &target.sizes)
-	if err := s.chooseIOMode(ctx, handle, attributes); err != nil {
-		s.closeFile(ctx, handle.file)
-		return err
-	}
-	if err := s.openMappingHandle(ctx, threadID, handle, attributes.GetContentVersion()); err != nil {
-		target.ioMode.removeHandle()
+	if err := s.openMappingHandle(ctx, threadID, handle, version); err != nil {
 		return err
 	}
 	cache.AddHandle(handle.flags)
@@ -82,7 +75,7 @@ func (s *server) addFile(ctx context.Context, threadID uint32, out *fuse.OpenOut
 	case handle.mapping != nil:
 		// The kernel refuses FOPEN_KEEP_CACHE beside this flag, so each open drops the pages that splices have read.
 		out.OpenFlags, out.BackingID = out.OpenFlags|fuse.FOPEN_PASSTHROUGH, handle.mapping.GetBackingID()
-	case handle.isBuffered || handle.isSealed:
+	case handle.isBuffered:
 		out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	default:
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
@@ -92,7 +85,7 @@ func (s *server) addFile(ctx context.Context, threadID uint32, out *fuse.OpenOut
 
 // openMappingHandle sets handle.mapping. After an error, it has closed handle.file.
 func (s *server) openMappingHandle(ctx context.Context, threadID uint32, handle *fileHandle, version fs.ContentVersion) (err error) {
-	if s.mappings == nil || handle.isSealed {
+	if s.mappings == nil {
 		return nil
 	}
 	handle.mapping, err = s.mappings.OpenHandle(ctx, mapping.OpenRequest{
@@ -105,7 +98,7 @@ func (s *server) openMappingHandle(ctx context.Context, threadID uint32, handle 
 // addGateFile answers the OPEN of an event of the read gate. The kernel requires the backing file of the inode's other opens.
 func (s *server) addGateFile(nodeID uint64, out *fuse.OpenOut) {
 	out.Fh, out.OpenFlags = gateHandleFlag, fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
-	if backingID, release := s.retainBackingID(s.findNode(nodeID)); backingID != 0 {
+	if backingID, release := s.mappings.RetainBackingID(s.findNode(nodeID).Inode); backingID != 0 {
 		out.Fh, out.OpenFlags, out.BackingID = out.Fh|s.gateFiles.add(&gateFile{release}), out.OpenFlags|fuse.FOPEN_PASSTHROUGH, backingID
 	} else {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
@@ -129,7 +122,6 @@ func (s *server) releaseFile(ctx context.Context, handle *fileHandle) {
 		handle.node.RemoveAppender()
 	}
 	s.executions.countHandle(handle, -1)
-	handle.node.ioMode.removeHandle()
 	s.getCache(handle.node).RemoveHandle(handle.flags)
 	_ = handle.transfers.AbortTransaction() // It fails only without a transaction.
 	if handle.mapping != nil {

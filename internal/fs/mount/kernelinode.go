@@ -39,8 +39,6 @@ func (k kernelInode) RunWithLock(function func()) {
 	})
 }
 
-func (k kernelInode) IsSealed() bool { return k.node.ioMode.isSealed() }
-
 func (k kernelInode) RecordSize(size int64) { k.node.sizes.RecordSize(size) }
 
 func (k kernelInode) RecordRefresh() { k.server.settleSizes(k.node) }

@@ -53,8 +53,7 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 func (s *server) prepareSize(ctx context.Context, threadID uint32, target *node, getattrFlags uint32, handleID uint64, version fs.ContentVersion) (int64, error) {
 	cache := s.getCache(target)
 	cache.RecordRequest(threadID)
-	// A cached read that reaches the end of the file names its handle, and holds no lock.
-	if getattrFlags&fuse.FUSE_GETATTR_FH == 0 || target.ioMode.isSealed() && !s.inspector.IsSeeking(threadID) {
+	if getattrFlags&fuse.FUSE_GETATTR_FH == 0 {
 		defer s.settleSizes(target)
 		return version.Length, cache.PrepareStatReply(ctx, threadID, version)
 	}

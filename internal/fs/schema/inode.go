@@ -72,15 +72,9 @@ const (
 	StatFieldProject
 	// StatFieldMaySpanProjects is 1 in a file that had several links when its project changed.
 	StatFieldMaySpanProjects
-	// StatFieldImmutability is 0 without AccessFieldIsImmutable. Otherwise it is Sealable, or the higher ID of an attempt to clear that field.
-	StatFieldImmutability
+	// StatFieldIsImmutable repeats AccessFieldIsImmutable.
+	StatFieldIsImmutable
 )
-
-// Sealable is the StatFieldImmutability with which a pin can get a PinFieldSealedChangeTime.
-const Sealable = 1
-
-// PinFieldSealedChangeTime keeps an inode immutable while it equals its StatFieldChangeTime, and the session of the pin is live.
-const PinFieldSealedChangeTime = 0
 
 // The fields of a directory entry.
 const (

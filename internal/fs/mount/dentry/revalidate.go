@@ -34,6 +34,3 @@ func (r *Resolver) lookUpName(ctx context.Context, threadID uint32, parent *Node
 	}
 	return nil, err
 }
-
-// ReplaceNode makes the kernel get a new inode at its next lookup of the name of n, a regular file.
-func (r *Resolver) ReplaceNode(n *Node) { r.Nodes.unbindNode(n) }

@@ -28,8 +28,6 @@ type Inode interface {
 	Stat(getSize func() (size int64, isValid bool))
 	// RunWithLock runs function while the inode lock is held exclusively, unless the kernel has no inode.
 	RunWithLock(function func())
-	// IsSealed reports whether plain reads and mappings use the pages without a request, because the file is immutable.
-	IsSealed() bool
 	// RecordSize is called before a correction can set the cached size to size.
 	RecordSize(size int64)
 	// RecordRefresh is called at the end of each Refresh.

@@ -1,7 +1,7 @@
 // Package sizecache keeps the size and the clean pages that the kernel caches for a regular file correct.
 //
 // Splices, copy_file_range and asynchronous reads use both without a request. So do reads and mappings on
-// a kernel without mapping inodes (bufferedread.go), and those of a sealed file. No page here is ever dirty, so any can be dropped.
+// a kernel without mapping inodes (bufferedread.go). No page here is ever dirty, so any can be dropped.
 //
 // # Invariants
 //

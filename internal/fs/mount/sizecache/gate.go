@@ -118,7 +118,7 @@ func (c *Cache) startRefresh() {
 func (c *Cache) Expire() {
 	if tasks := c.table.config.Tasks; tasks.BeginTask() {
 		defer tasks.EndTask()
-		if c.closeGate(true) && (c.table.config.HasMappedPages || c.kernelInode.IsSealed()) {
+		if c.closeGate(true) && c.table.config.HasMappedPages {
 			c.invalidatePages(0, pagereads.SkipAll)
 		}
 	}
@@ -164,8 +164,8 @@ func (t *Table) AdmitRead(event readgate.Event) error {
 	}
 	c := value.(*Cache)
 	reasons := c.findGateReasons()
-	// Unless the node is sealed, a plain read sends a request in any case, which has its own timeout and error.
-	if reasons != (gateReasons{}) && !c.kernelInode.IsSealed() && t.config.Inspector.IsReading(event.ThreadID, t.config.Connection.GetDevice(), c.inode) {
+	// A plain read sends a request in any case, which has its own timeout and error.
+	if reasons != (gateReasons{}) && t.config.Inspector.IsReading(event.ThreadID, t.config.Connection.GetDevice(), c.inode) {
 		return nil
 	}
 	if reasons.isOutdated || reasons.mayHaveOutdatedWrite {
