@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"os"
 	"os/exec"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
 const immutableFlag = 0x10
@@ -60,4 +61,15 @@ func TestImmutableFlagChangesWhileItsFileIsOpenAndMapped(t *testing.T) {
 		writeAt(t, openFile(t, remotePath, unix.O_WRONLY), expected[2:3], 2)
 		require.True(t, bytes.Equal(expected[2:], mapping[2:]))
 	})
+}
+
+// A read of the page cache would succeed, although another mount can clear the flag and write.
+func TestReadOfAnImmutableFileFailsOnceItsMountHasEnded(t *testing.T) {
+	file := startRemoteFile(t)
+	file.write(t, []byte("!"), 8*mebibyte)
+	require.NoError(t, file.mount.GetFileSystem().SetImmutable(t.Context(), fs.Credentials{}, file.writer.GetInode(), true))
+	descriptor := openFile(t, file.path, unix.O_RDONLY)
+	require.Equal(t, []byte{0}, readAt(t, descriptor, 1, 0))
+	require.NoError(t, file.mount.Unmount())
+	require.Error(t, getError(unix.Pread(descriptor, make([]byte, 1), 0)))
 }
