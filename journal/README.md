@@ -6,6 +6,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 
 | Entry | Subject | Superseded by |
 |---|---|---|
+| [access-control-lists](design/access-control-lists.md) | POSIX ACLs |  |
 | [access](design/access.md) | Tokens, credentials and revocation |  |
 | [administrator-trial](design/administrator-trial.md) | A first deployment from the documentation alone |  |
 | [append-batching](design/append-batching.md) | Appends that share a commit |  |
@@ -15,18 +16,22 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [baseline](design/baseline.md) | The baseline |  |
 | [ca-replacement](design/ca-replacement.md) | Replacing the CA |  |
 | [checks-across-machines](design/checks-across-machines.md) | The outside check runs on many machines without a common clock |  |
+| [coalesced-records](design/coalesced-records.md) | Records that share a call |  |
 | [coded-placement](design/coded-placement.md) | Placing coded ranges |  |
 | [coded-verification](design/coded-verification.md) | Verifying erasure coding |  |
+| [commands-through-a-mount](design/commands-through-a-mount.md) | Commands through a mount |  |
 | [commit-path](design/commit-path.md) | Where a commit's time goes |  |
 | [coordinator-step-down](design/coordinator-step-down.md) | A deposed coordinator releases its client at once |  |
 | [copy-direct-io](design/copy-direct-io.md) | Direct I/O for the local side of `nereid cp` |  |
 | [cost-of-the-fixes](design/cost-of-the-fixes.md) | What the bug fixes cost |  |
+| [credit-wait-placement](design/credit-wait-placement.md) | Placing stripes by the waits for credits |  |
 | [damaged-format-files](design/damaged-format-files.md) | A damaged format file stops a node for good |  |
 | [data-at-scale](design/data-at-scale.md) | What limits the data paths on 60 nodes |  |
 | [delegation-log](design/delegation-log.md) | The log of a delegation |  |
 | [delegation-verification](design/delegation-verification.md) | Verifying write delegations |  |
 | [delegations-under-load](design/delegations-under-load.md) | Delegations under load (G7, G8) |  |
 | [directory-gossip](design/directory-gossip.md) | The directory is gossiped, with cursors and suspicions |  |
+| [disk-cache](design/disk-cache.md) | The cache on a worker's disk |  |
 | [drain-during-split](design/drain-during-split.md) | A drain returned while a member lacked bytes |  |
 | [engine-corruption](design/engine-corruption.md) | Corruption of the engine |  |
 | [engine-tuning](design/engine-tuning.md) | Engine tuning |  |
@@ -45,7 +50,9 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [fuse-transport](design/fuse-transport.md) | The cost of a FUSE request |  |
 | [garbage-collection](design/garbage-collection.md) | The garbage collector's target in nodes and mounts |  |
 | [handoff-data](design/handoff-data.md) | The content of the handoff benchmark |  |
+| [handoff-on-separate-machines](design/handoff-on-separate-machines.md) | The handoff on separate machines |  |
 | [huge-page-buffers](design/huge-page-buffers.md) | Large buffers on huge pages |  |
+| [immutable-files](design/immutable-files.md) | Immutable files and the page cache |  |
 | [inline-threshold](design/inline-threshold.md) | The inline threshold |  |
 | [kernel-cached-sizes](design/kernel-cached-sizes.md) | The kernel's cached file size | [size-cache](design/size-cache.md) |
 | [kernel-caveats](design/kernel-caveats.md) | The caveats on names, listings and permissions |  |
@@ -53,9 +60,11 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [kernel-permissions](design/kernel-permissions.md) | Who checks permissions |  |
 | [key-first-payloads](design/key-first-payloads.md) | Key first, bytes second |  |
 | [key-groups](design/key-groups.md) | Keys are grouped, and ranges are intervals of groups |  |
+| [large-write-cpu](design/large-write-cpu.md) | The floors of a large handoff on one machine |  |
 | [large-write-limits](design/large-write-limits.md) | The limits of large writes and sequential reads |  |
 | [large-write-steps](design/large-write-steps.md) | Shortening a large write |  |
 | [late-prepares](design/late-prepares.md) | Late prepares |  |
+| [load-placement](design/load-placement.md) | Splits and placement by load |  |
 | [local-cluster](design/local-cluster.md) | Running a cluster on one machine without a supervisor |  |
 | [lock-waiter-groups](design/lock-waiter-groups.md) | A waiter for several groups |  |
 | [lost-majority](design/lost-majority.md) | Recovery from a lost majority |  |
@@ -63,6 +72,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [metadata-paths](design/metadata-paths.md) | Lookups, stats and small files |  |
 | [metadata-scale](design/metadata-scale.md) | What stopped metadata from scaling |  |
 | [model-check](design/model-check.md) | Model check of the commit protocols |  |
+| [mount-upkeep](design/mount-upkeep.md) | The upkeep of 2,000 mounts |  |
 | [named-snapshots](design/named-snapshots.md) | Named snapshots in the store |  |
 | [namespace-transactions](design/namespace-transactions.md) | Namespace calls are optimistic transactions over guessed values |  |
 | [node-identity](design/node-identity.md) | Creating a cluster, and disks that are empty, old or copied |  |
@@ -71,6 +81,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [node-pair-support](design/node-pair-support.md) | Leases and failure detection from node-pair support |  |
 | [observability](design/observability.md) | Observability |  |
 | [older-kernels](design/older-kernels.md) | Linux 6.1 |  |
+| [one-directory](design/one-directory.md) | Creates in one directory, and a quiet client beside them |  |
 | [one-mount-configuration](design/one-mount-configuration.md) | One configuration of the mount, and package fusedev |  |
 | [ordinary-programs](design/ordinary-programs.md) | What ordinary programs pay in the mount |  |
 | [outside-check](design/outside-check.md) | The outside check |  |
@@ -89,6 +100,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [ported-fixes](design/ported-fixes.md) | Fixes from an abandoned branch |  |
 | [provisional-holder](design/provisional-holder.md) | The provisional holder, and what else a large write costs |  |
 | [race-detector](design/race-detector.md) | The race detector in CI |  |
+| [range-merges](design/range-merges.md) | Merges of ranges |  |
 | [read-cache](design/read-cache.md) | The cache of file bytes |  |
 | [read-gate](design/read-gate.md) | How the read gate closes |  |
 | [read-leases](design/read-leases.md) | Read leases |  |
@@ -105,6 +117,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [size-cache](design/size-cache.md) | The cached size without inflation |  |
 | [small-file-reads](design/small-file-reads.md) | One round trip for a small file |  |
 | [small-holes](design/small-holes.md) | A rewrite fills small holes |  |
+| [small-write-floors](design/small-write-floors.md) | The floors of small writes |  |
 | [small-write-latency](design/small-write-latency.md) | The latency of one small write |  |
 | [snapshot-access](design/snapshot-access.md) | Access to snapshots |  |
 | [snapshots-and-truncation](design/snapshots-and-truncation.md) | Snapshots, truncation and replica removal |  |
@@ -121,6 +134,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [transaction-overwrites](design/transaction-overwrites.md) | Overwrites use up a transaction's 16,384 intervals |  |
 | [tree-copy](design/tree-copy.md) | Copying and removing trees |  |
 | [unknown-content](design/unknown-content.md) | Commands of a later version |  |
+| [usage-and-quotas](design/usage-and-quotas.md) | Usage and quotas |  |
 | [versions-on-demand](design/versions-on-demand.md) | Superseded versions are kept on demand |  |
 | [whole-call-atomicity](design/whole-call-atomicity.md) | Whole-call atomicity in the mount |  |
 | [write-ahead-log](design/write-ahead-log.md) | The engine's own write-ahead log, and admission |  |
