@@ -25,3 +25,5 @@ Cost: a decommission takes one more assessment, about 0.3 s.
 `TestConcurrentDecommissionsLeaveThreeServingNodes`, `TestDecommissionMovesReplicasOffANodeThatFills` and `TestDecommissionWithoutSpaceForAReplicaEndsWithTheCause`.
 
 **Regressions** that an independent test found. The size of a range counts uncompressed rows, so nodes with compressible files seemed overfilled, and `ENOSPC` came at 56 to 67% of what `df` offered. A node's sum is now limited to its used bytes, and 97% fit (`TestCompressedRowsOverfillNoNode`). With [K22](k22-early-enospc.md), a create that avoided an overfilled node preferred dead ones, which now have the highest level (`TestCreateBesideAnOverfilledNodeAvoidsDeadNodes`).
+
+**Open: a refusal during moves.** The check sums the used bytes of the nodes, which include a moved replica until its source has freed it. With 267 MiB stored, that sum reached 325 MiB in six runs, and `TestDecommissionMovesReplicasOffANodeThatFills` was refused in 1 run of 29. The test now fills the node before placement first plans, so the node is still full when the decommission begins. Without `planSpaceBalance`, it fails in 8 runs of 8. An exact check needs each node to report the bytes of its voters.
