@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,10 @@ const (
 	scanPauseFactor = 4
 	// retainedScanCount is the number of intervals for which a timeout, and a thread that has stopped waiting, are remembered.
 	retainedScanCount = 3
+	// slowIntervalCount is the number of intervals that a request must outlast to cause scans while no store call keeps failing.
+	// A scan reads the threads of all mounts, and an overloaded node delays all mounts at once, so
+	// earlier scans saturate a machine with many mounts. See journal/design/many-mounts.md.
+	slowIntervalCount = 3
 
 	opcodeLookup   = 1
 	opcodeGetAttr  = 3
@@ -65,20 +68,32 @@ func newQueuedCalls() *queuedCalls {
 	return q
 }
 
-// runScans scans after each interval that a request has outlasted, or that closely follows a timeout.
-func (q *queuedCalls) runScans(ctx context.Context, timeout time.Duration) {
-	var earlierCounts []*atomic.Int32
+// runScans calls scan after each interval that closely follows a timeout, or that a request has outlasted.
+// Unless hasBlockedCall reports an outage, the request must have outlasted slowIntervalCount intervals.
+func (q *queuedCalls) runScans(ctx context.Context, timeout time.Duration, hasBlockedCall func() bool, scan func()) {
+	// outlastedCounts maps each earlier value of requestCount to the number of whole intervals since its replacement.
+	outlastedCounts := map[*atomic.Int32]int{}
 	var scanDuration time.Duration
 	for clock.Sleep(ctx, max(timeout/scansPerTimeout, scanPauseFactor*scanDuration)) {
-		earlierCounts = slices.DeleteFunc(earlierCounts, func(count *atomic.Int32) bool { return count.Load() == 0 })
+		maps.DeleteFunc(outlastedCounts, func(requestCount *atomic.Int32, _ int) bool { return requestCount.Load() == 0 })
+		maxOutlastedCount := 0
+		for requestCount := range outlastedCounts {
+			outlastedCounts[requestCount]++
+			maxOutlastedCount = max(maxOutlastedCount, outlastedCounts[requestCount])
+		}
+		isRequestBlocked := maxOutlastedCount >= slowIntervalCount || maxOutlastedCount > 0 && hasBlockedCall()
 		startTime := time.Now()
-		if followsTimeout := q.beginInterval(); followsTimeout || len(earlierCounts) > 0 {
-			for _, threadID := range caller.ListUninterruptibleThreads() {
-				q.recordWaiter(threadID)
-			}
+		if followsTimeout := q.beginInterval(); followsTimeout || isRequestBlocked {
+			scan()
 		}
 		scanDuration = time.Since(startTime)
-		earlierCounts = append(earlierCounts, q.requestCount.Swap(new(atomic.Int32)))
+		outlastedCounts[q.requestCount.Swap(new(atomic.Int32))] = 0
+	}
+}
+
+func (q *queuedCalls) scanThreads() {
+	for _, threadID := range caller.ListUninterruptibleThreads() {
+		q.recordWaiter(threadID)
 	}
 }
 

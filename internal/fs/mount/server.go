@@ -113,7 +113,9 @@ func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gat
 	s.cacheTasks, _ = concurrent.NewGroup()
 	s.stalledReadBudget = semaphore.NewWeighted(maxStalledReplyBytes)
 	s.background.Go(func() { s.transfers.RunSweeps(s.ctx) })
-	s.background.Go(func() { s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout()) })
+	s.background.Go(func() {
+		s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout(), fileSystem.HasBlockedCall, s.queuedCalls.scanThreads)
+	})
 	return s
 }
 
