@@ -38,20 +38,34 @@ func (c BlockedCall) IsReadingXattr() bool {
 // ListUninterruptibleThreads returns the threads of all processes that are in the state of a waiter for a kernel lock.
 func ListUninterruptibleThreads() (threadIDs []uint32) {
 	for _, processID := range listNumericNames("/proc") {
-		for _, threadID := range listNumericNames("/proc/" + strconv.FormatUint(uint64(processID), 10) + "/task") {
-			if IsUninterruptible(threadID) {
-				threadIDs = append(threadIDs, threadID)
+		tasks, err := os.Open("/proc/" + strconv.FormatUint(uint64(processID), 10) + "/task")
+		if err != nil {
+			continue // The process has exited.
+		}
+		names, _ := tasks.Readdirnames(0)
+		taskDirectory := int(tasks.Fd())
+		for _, name := range names {
+			if threadID, err := strconv.ParseUint(name, 10, 32); err == nil && isUninterruptible(taskDirectory, name) {
+				threadIDs = append(threadIDs, uint32(threadID))
 			}
 		}
+		_ = tasks.Close()
 	}
 	return threadIDs
 }
 
-// IsUninterruptible reports whether threadID is in that state.
-func IsUninterruptible(threadID uint32) bool {
+// isUninterruptible reports whether the thread with name in taskDirectory is in state D.
+// It runs for each thread of the machine, so it makes only three system calls.
+func isUninterruptible(taskDirectory int, name string) bool {
 	// Unlike stat, this file is readable while its thread closes a file in execve.
-	status, _ := readFile(threadFile{threadID, "status"})
-	return bytes.Contains(status, []byte("\nState:\tD"))
+	descriptor, err := unix.Openat(taskDirectory, name+"/status", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	var status [512]byte // Only the name and the umask precede the state.
+	_, err = unix.Read(descriptor, status[:])
+	_ = unix.Close(descriptor)
+	return err == nil && bytes.Contains(status[:], []byte("\nState:\tD"))
 }
 
 func listNumericNames(path string) (numbers []uint32) {
