@@ -16,6 +16,6 @@ The three `mkdir` calls now end after 28 s, and the writes after 25, 27 and 28 s
 
 **What remains.** The calls of uninspectable callers still add up. Their requests have thread ID 0, so a call that has waited equals one that has just begun. A `close` that must release locks, or an `fsync` with dirty pages, can take one more timeout.
 
-**Cost.** The scans, which pause for at least four times their duration. The lower throughput of parallel overwrites is the [cost of N30's fix](n30-mmap-during-write.md), and stays.
+**Cost.** The scans, which pause for at least four times their duration. They now [begin 2 s later](../design/many-mounts.md) unless a store call keeps failing. The lower throughput of parallel overwrites is the [cost of N30's fix](n30-mmap-during-write.md), and stays.
 
 **Tests.** `TestQueuedCallsFailTogetherInAnOutage`, `TestCallsThatStartLateInAnOutageSucceed`. `TestQueuedCallsOfUninspectableCallersFailTogether` is the expected failure.
