@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -27,11 +28,19 @@ func (v sizeValue) Set(text string) error {
 	if err != nil || !size.IsInt64() || ambiguousSizePattern.MatchString(text) {
 		return errors.New("expected a non-negative size such as 4096, 16KiB or 1.5GB")
 	}
+	if isRoundedToZero(text, size.Int64()) {
+		return errors.New("the size is less than one byte")
+	}
 	if size.Sign() > 0 && size.Int64() < v.minBytes {
 		return fmt.Errorf("%d bytes is below the minimum of %s; write the size with its unit, such as MiB or GB", size, formatBytes(v.minBytes))
 	}
 	*v.target = size.Int64()
 	return nil
+}
+
+// isRoundedToZero recognizes a positive text whose parsed value is 0, which usually means a default or no limit.
+func isRoundedToZero(text string, value int64) bool {
+	return value == 0 && strings.ContainsAny(text, "123456789")
 }
 
 func (v sizeValue) String() string {

@@ -30,6 +30,9 @@ func (v countValue) Set(text string) error {
 	if err != nil || !count.IsInt64() || !countPattern.MatchString(text) {
 		return errors.New("expected a non-negative count such as 500, 20k or 1.5M")
 	}
+	if isRoundedToZero(text, count.Int64()) {
+		return errors.New("the count is less than one")
+	}
 	*v.target = count.Int64()
 	return nil
 }
