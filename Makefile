@@ -56,7 +56,7 @@ replay:
 planted-bugs:
 	@for patch in internal/verify/simulation/testdata/bugs/*.patch; do \
 		echo "$$patch"; \
-		case "$$patch" in */snapshot-*) seed=500000000;; */merge-*) seed=750000000;; *) seed=1;; esac; \
+		case "$$patch" in */snapshot-*) seed=500000000;; */merge-*|*-project.patch) seed=750000000;; *) seed=1;; esac; \
 		$(SIMULATE) -seed $$seed -count $(SEED_COUNT) -patch "$$patch" -max-failures 1 -expect-failure || exit 1; \
 	done
 

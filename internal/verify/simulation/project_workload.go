@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// One seed in projectSeedPeriod runs the projectWorkload.
+	// Of the seeds that merge ranges, one in projectSeedPeriod runs the projectWorkload.
 	projectSeedPeriod = 5
 	projectTreeCount  = 3
 	// projectOwnerCount gives a range more accounts than its state holds.

@@ -241,7 +241,7 @@ func (s *simulation) createWorkloads(seed uint64) {
 			s.workloads = append(s.workloads, kind.create(s, creator))
 		}
 	}
-	if seed%projectSeedPeriod == 0 {
+	if runner.MergesRanges(seed) && seed%projectSeedPeriod == 0 {
 		s.workloads = append(s.workloads, newProjectWorkload(s, creator))
 	}
 	if runner.TakesSnapshots(seed) {
