@@ -28,8 +28,8 @@ type Network struct {
 	packetLimits map[string]int
 	// bandwidths maps the name of an endpoint to the bytes per second of each of its connections.
 	bandwidths map[string]int
-	// inboundLinks maps the name of an endpoint to the link that all of its connections share.
-	inboundLinks map[string]*sharedLink
+	// inboundLinks and outboundLinks map the name of an endpoint to the link that all of its connections share.
+	inboundLinks, outboundLinks map[string]*sharedLink
 	// addedLatencies maps the name of an endpoint to the further delay of its links.
 	addedLatencies map[string]time.Duration
 	messageFaults  MessageFaults
@@ -46,6 +46,7 @@ func New(seed uint64) *Network {
 		packetLimits:   map[string]int{},
 		bandwidths:     map[string]int{},
 		inboundLinks:   map[string]*sharedLink{},
+		outboundLinks:  map[string]*sharedLink{},
 		addedLatencies: map[string]time.Duration{},
 	}
 	network.linksChanged = sync.NewCond(&network.mutex)

@@ -1,6 +1,9 @@
 package memnet
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// maxUnqueuedBytes is the longest write that passes the queue of a sharedLink, as under fair queueing.
@@ -22,6 +25,13 @@ func (n *Network) LimitInboundBandwidth(name string, bytesPerSecond int) {
 	n.inboundLinks[name] = &sharedLink{bytesPerSecond: bytesPerSecond}
 }
 
+// LimitOutboundBandwidth limits what the endpoint name sends on all of its connections together, except to endpoints with an inbound limit.
+func (n *Network) LimitOutboundBandwidth(name string, bytesPerSecond int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.outboundLinks[name] = &sharedLink{bytesPerSecond: bytesPerSecond}
+}
+
 // queueSegment returns when a segment of byteCount bytes will have crossed the link.
 func (l *sharedLink) queueSegment(byteCount int) time.Time {
 	l.idleTime = time.Now().Add(max(time.Until(l.idleTime), 0) + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond))
@@ -33,5 +43,5 @@ func (c *connection) findSharedLinkLocked() *sharedLink {
 	if c.endpoint.name == c.remote.endpoint.name {
 		return nil
 	}
-	return c.endpoint.network.inboundLinks[c.remote.endpoint.name]
+	return cmp.Or(c.endpoint.network.inboundLinks[c.remote.endpoint.name], c.endpoint.network.outboundLinks[c.endpoint.name])
 }
