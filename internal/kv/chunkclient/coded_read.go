@@ -80,7 +80,7 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 	attemptContext, cancel := context.WithCancel(ctx)
 	startTime := time.Now()
 	timer := time.AfterFunc(earlyDecodeDelay, func() {
-		addsLoad := c.router.RPC.HasSlowLink() || c.isQueuedEverywhere(c.router.Routes.Find(request.Group).GetRange(), nodeID)
+		addsLoad := c.router.RPC.HasSlowLink() || c.isQueuedAt(ctx, nodeID) || c.isQueuedEverywhere(c.router.Routes.Find(request.Group).GetRange(), nodeID)
 		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod && !addsLoad {
 			debt.Add(earlyDecodePeriod)
 		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) && c.waitUntilHedgeHelps(attemptContext, request.Group, nodeID, startTime) {

@@ -29,13 +29,20 @@ func (c *Client) waitUntilHedgeHelps(ctx context.Context, group, nodeID uint64, 
 		if c.isQueuedEverywhere(c.router.Routes.Find(group).GetRange(), nodeID) {
 			c.recordTransfer(startTime)
 			c.probeMembers(group)
-		} else if !c.router.IsDelayedByOwnLink(nodeID) {
+		} else if !c.router.IsDelayedByOwnLink(nodeID) && !c.isQueuedAt(ctx, nodeID) {
 			return ctx.Err() == nil
 		}
 		if !clock.Sleep(ctx, routeCheckInterval) {
 			return false
 		}
 	}
+}
+
+// isQueuedAt reports whether the read of ctx waits in a queue of nodeID that advances.
+func (c *Client) isQueuedAt(ctx context.Context, nodeID uint64) bool {
+	address, _ := c.router.GetAddress(nodeID)
+	// A node with a stalled disk still sends responses from its cache.
+	return c.router.RPC.IsQueued(ctx, address) && !c.kv.GetPressure(nodeID).GetIsStalled()
 }
 
 // isQueuedEverywhere reports whether nodeID has a queue that advances, and too few members without a queue could replace it.

@@ -38,7 +38,7 @@ func (c *Client) GetPressure(nodeID uint64) *wire.Pressure {
 }
 
 // cancelIfSlowFollower returns a context that ends once followerTimeout has
-// passed and another node than nodeID leads the range of group and is not saturated.
+// passed and another node than nodeID leads the range of group and is not saturated, unless the call waits in a queue that advances.
 //
 // A node with a slow disk gives up its leadership, but cannot say so to a bulk
 // call that waits for that disk. A call to the leader is never canceled, so
@@ -49,7 +49,7 @@ func (c *Client) cancelIfSlowFollower(ctx context.Context, nodeID, group uint64)
 		for interval := routeCheckInterval; ; interval = min(2*interval, slowPeriod) {
 			leaderNodeID := c.routes.Find(group).GetLeaderNodeId()
 			hasIdleLeader := leaderNodeID != 0 && leaderNodeID != nodeID && !c.GetPressure(leaderNodeID).IsSaturated()
-			if hasIdleLeader && !c.isDelayedByOwnLink(nodeID) {
+			if address, _ := c.getAddress(nodeID); hasIdleLeader && !c.isDelayedByOwnLink(nodeID) && !c.rpc.IsQueued(ctx, address) {
 				c.markSlow(nodeID)
 				cancel()
 			}

@@ -3,6 +3,7 @@ package payloadserver_test
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -56,10 +57,10 @@ func (f *fixture) startWriters(clientCount, chunkCount, length int) *atomic.Int6
 	return &runningCount
 }
 
-func (f *fixture) countCalls(counted rpc.Method) *atomic.Int64 {
+func (f *fixture) countCalls(countedMethods ...rpc.Method) *atomic.Int64 {
 	var callCount atomic.Int64
 	f.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(_, _ string, method rpc.Method) bool {
-		if method.ID == counted.ID {
+		if slices.ContainsFunc(countedMethods, func(counted rpc.Method) bool { return counted.ID == method.ID }) {
 			callCount.Add(1)
 		}
 		return false

@@ -145,7 +145,8 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 		return blocks.indexMask&^mask == 0 || bits.OnesCount(mask) >= reference.GetRequiredCount()
 	}
 	sources = slices.Clone(sources)
-	var failures, runningAddresses, unreachableAddresses []string
+	var runningSources []Source
+	var failures, unreachableAddresses []string
 	for !suffices(fetchedMask) {
 		next := slices.IndexFunc(sources, func(source Source) bool { return (blocks.indexMask&^(fetchedMask|expectedMask))>>source.Index&1 != 0 })
 		if next < 0 {
@@ -154,7 +155,7 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 		if next >= 0 && !suffices(fetchedMask|expectedMask) {
 			source := sources[next]
 			sources, expectedMask, runningCount = slices.Delete(sources, next, next+1), expectedMask|1<<source.Index, runningCount+1
-			runningAddresses = append(runningAddresses, source.Address)
+			runningSources = append(runningSources, source)
 			go func() { results <- fetchBlocks(ctx, client, reference, source, blocks) }()
 			continue
 		}
@@ -164,7 +165,7 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 		select {
 		case result := <-results:
 			runningCount, expectedMask = runningCount-1, expectedMask&^(1<<result.index)
-			runningAddresses = slices.DeleteFunc(runningAddresses, func(address string) bool { return address == result.address })
+			runningSources = slices.DeleteFunc(runningSources, func(source Source) bool { return source.Address == result.address })
 			if result.err != nil {
 				failures = append(failures, result.err.Error())
 				if errors.Is(result.err, rpc.ErrNotSent) || errors.Is(result.err, rpc.ErrUnreachable) {
@@ -175,8 +176,10 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 				fetched[result.index], fetchedMask = result.data, fetchedMask|1<<result.index
 			}
 		case <-time.After(lateFetchDelay):
-			if slices.ContainsFunc(runningAddresses, func(address string) bool { return !client.IsDelayedByOwnLink(address) }) {
-				expectedMask = 0
+			for _, source := range runningSources {
+				if !client.IsDelayedByOwnLink(source.Address) && !client.IsQueued(ctx, source.Address) {
+					expectedMask &^= 1 << source.Index
+				}
 			}
 		}
 	}

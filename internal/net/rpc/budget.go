@@ -34,6 +34,7 @@ type classBudget struct {
 	calls, longPolls callLimiter
 	attachmentBytes  *semaphore.Weighted
 	responseBytes    *semaphore.Weighted
+	responseActivity responseActivity
 }
 
 func newClassBudgets(maxMessageBytes int64) (budgets [classCount]*classBudget) {

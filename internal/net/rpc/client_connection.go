@@ -44,6 +44,10 @@ type outstandingCall struct {
 	isLongPoll, isTransfer bool
 	// progress may be nil.
 	progress *Progress
+	// hasProgressed is true once the call counts toward maxObservedCallCount.
+	hasProgressed bool
+	// queueAdvanceTime is zero unless progress is set and the server has reported that the call waits in its queue.
+	queueAdvanceTime time.Time
 }
 
 // clientConnection is one attempt to connect, and then one connection. It is never reopened.

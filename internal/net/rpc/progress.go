@@ -20,8 +20,8 @@ const (
 	maxObservedCallCount = 16
 )
 
-// Progress records when the calls of one context last received, or waited behind, bytes of a slow response.
-// It is safe for concurrent use.
+// Progress records when the calls of one context last received, or waited behind, bytes of a slow response,
+// or last advanced in the queue of a server. It is safe for concurrent use.
 type Progress struct {
 	callCount atomic.Int64
 	lastTime  atomic.Pointer[time.Time]
@@ -29,7 +29,7 @@ type Progress struct {
 
 type progressKey struct{}
 
-// WithProgress observes the first bulk calls of the returned context.
+// WithProgress observes the first bulk calls of the returned context that have to wait.
 func WithProgress(ctx context.Context) (context.Context, *Progress) {
 	progress := &Progress{}
 	return context.WithValue(ctx, progressKey{}, progress), progress
@@ -48,13 +48,18 @@ func findProgress(ctx context.Context, method Method) *Progress {
 	if method.Class != ClassBulk {
 		return nil
 	}
-	if progress, exists := ctx.Value(progressKey{}).(*Progress); exists && progress.callCount.Add(1) <= maxObservedCallCount {
-		return progress
-	}
-	return nil
+	progress, _ := ctx.Value(progressKey{}).(*Progress)
+	return progress
 }
 
-// GetLastProgressTime returns when the client last received bytes of a slow response.
+// recordProgress requires c.progress. Calls that end without progress, such as those to a suspected peer, use none of maxObservedCallCount.
+func (c *outstandingCall) recordProgress(now *time.Time) {
+	if c.hasProgressed = c.hasProgressed || c.progress.callCount.Add(1) <= maxObservedCallCount; c.hasProgressed {
+		c.progress.lastTime.Store(now)
+	}
+}
+
+// GetLastProgressTime returns when the client last received bytes of a slow response, or a report that a queued read advances.
 func (c *Client) GetLastProgressTime() time.Time {
 	return c.progress.GetLastTime()
 }
@@ -83,15 +88,30 @@ func (c *clientConnection) readResponseBody(reader *frameReader, header frameHea
 
 func (c *clientConnection) checkProgressLocked(now time.Time, hasReceived bool) {
 	previousCallID := c.checkedCallID
-	if c.checkedCallID = c.arrivingCallID.Load(); !hasReceived || c.checkedCallID == 0 || c.checkedCallID != previousCallID {
+	if c.checkedCallID = c.arrivingCallID.Load(); !hasReceived || c.checkedCallID == 0 {
+		return
+	}
+	c.renewQueuedCallsLocked(now)
+	if c.checkedCallID != previousCallID {
 		return
 	}
 	lastTime := new(now)
 	c.peer.progress.lastTime.Store(lastTime)
 	c.peer.client.progress.lastTime.Store(lastTime)
-	for _, call := range c.calls {
+	for callID, call := range c.calls {
 		if call.progress != nil {
-			call.progress.lastTime.Store(lastTime)
+			call.recordProgress(lastTime)
+			c.calls[callID] = call
+		}
+	}
+}
+
+// renewQueuedCallsLocked replaces the server's reports, which end when a response enters the queue of its connection.
+func (c *clientConnection) renewQueuedCallsLocked(now time.Time) {
+	for callID, call := range c.calls {
+		if !call.queueAdvanceTime.IsZero() {
+			call.queueAdvanceTime = now
+			c.calls[callID] = call
 		}
 	}
 }

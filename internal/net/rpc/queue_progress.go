@@ -38,7 +38,17 @@ func (c *serverConnection) sendProgress(callID uint64) {
 func (c *clientConnection) recordQueueProgress(callID uint64) {
 	c.peer.mutex.Lock()
 	defer c.peer.mutex.Unlock()
-	if call, isOutstanding := c.calls[callID]; isOutstanding {
-		clock.RecordProgress(call.ctx)
+	call, isOutstanding := c.calls[callID]
+	if !isOutstanding {
+		return
+	}
+	clock.RecordProgress(call.ctx)
+	if call.progress != nil {
+		now := time.Now()
+		// Like a request for a credit, the call now causes few pings, and keeps its position during a suspicion.
+		call.queueAdvanceTime, call.isLongPoll, call.isTransfer = now, true, true
+		call.recordProgress(&now)
+		c.calls[callID] = call
+		c.peer.client.progress.lastTime.Store(&now)
 	}
 }

@@ -13,10 +13,10 @@ func ReserveResponse(ctx context.Context, length int) error {
 	}
 	call.releaseResponse()
 	responseBytes := int64(min(length, MaxAttachmentBytes))
-	if err := call.getResponseShare().Acquire(ctx, getConnectionShare(responseBytes)); err != nil {
+	if err := call.acquireResponseBytes(ctx, call.getResponseShare(), getConnectionShare(responseBytes)); err != nil {
 		return err
 	}
-	if err := call.budget.responseBytes.Acquire(ctx, responseBytes); err != nil {
+	if err := call.acquireResponseBytes(ctx, call.budget.responseBytes, responseBytes); err != nil {
 		call.getResponseShare().Release(getConnectionShare(responseBytes))
 		return err
 	}

@@ -97,8 +97,15 @@ func (c *serverCall) enqueueResult(response Message, attachment *buffer.Buffer, 
 	frame.callID = callID
 	c.handler.metrics.calls.RecordCall(c.arrivalTime, err != nil)
 	c.recordBytes(frame)
+	advancesQueue := c.responseBytes > 0 && err == nil && c.Err() == nil
+	if advancesQueue {
+		c.budget.responseActivity.beginWrite()
+	}
 	if c.responseBytes > 0 || c.connection.quota != nil {
 		frame.onRelease = func() {
+			if advancesQueue {
+				c.budget.responseActivity.endWrite()
+			}
 			c.releaseResponse()
 			c.releaseQuota()
 		}
