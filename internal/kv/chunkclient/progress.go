@@ -38,7 +38,7 @@ func (c *Client) withTransferTimeout(ctx context.Context, timeout time.Duration)
 	return clock.WithSlidingTimeout(ctx, timeout, func() time.Time { return c.progress.GetLastEarlierEndTime(startTime).Add(timeout) })
 }
 
-// withReadTimeout is withTransferTimeout for a read, whose timeout also restarts while bytes arrive for its first requests.
+// withReadTimeout is withTransferTimeout for a read, whose timeout also restarts while its first requests advance in a queue or receive bytes.
 func (c *Client) withReadTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	startTime := time.Now()
 	ctx, progress := rpc.WithProgress(ctx)
