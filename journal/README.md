@@ -51,6 +51,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [garbage-collection](design/garbage-collection.md) | The garbage collector's target in nodes and mounts |  |
 | [handoff-data](design/handoff-data.md) | The content of the handoff benchmark |  |
 | [handoff-on-separate-machines](design/handoff-on-separate-machines.md) | The handoff on separate machines |  |
+| [hot-reads](design/hot-reads.md) | Reads that wait for a busy node |  |
 | [huge-page-buffers](design/huge-page-buffers.md) | Large buffers on huge pages |  |
 | [immutable-files](design/immutable-files.md) | Immutable files and the page cache |  |
 | [inline-threshold](design/inline-threshold.md) | The inline threshold |  |
@@ -68,6 +69,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [local-cluster](design/local-cluster.md) | Running a cluster on one machine without a supervisor |  |
 | [lock-waiter-groups](design/lock-waiter-groups.md) | A waiter for several groups |  |
 | [lost-majority](design/lost-majority.md) | Recovery from a lost majority |  |
+| [many-mounts](design/many-mounts.md) | 2,000 real mounts reach 3,000 calls/s |  |
 | [mapping-inode](design/mapping-inode.md) | A second inode for mappings |  |
 | [metadata-paths](design/metadata-paths.md) | Lookups, stats and small files |  |
 | [metadata-scale](design/metadata-scale.md) | What stopped metadata from scaling |  |

@@ -4,25 +4,24 @@ Each target, its last measurement and what remains. [Known issues](../docs/known
 
 ## Broken, in the order to fix
 
-**`.ci/run` fails.** Neither failure has a known cause:
+The losses and wrong answers are limits in the [failure model](../docs/failure-model.md), each by a judgement that its entry explains. T228 to T232 have no expected failure.
 
-- `make replay SEED=2053` leaves 294,912 replicated bytes without recoding for 3 minutes. CI's time limit hides that seed on a busy machine, so run all 5,000.
-- `TestRequestsQueuedOnASlowLinkFollowTheLeadership` fails 8 of 640 runs, at about 7.3 s against 7. In one, the link was detected at 4.75 s, and the leader stepped down at 6.06 s.
-
-Further speed work waits for T227. The three rows after it are limits in the [failure model](../docs/failure-model.md), each by a judgement that its entry explains.
+`make test` needs about 25 GB of free disk space at its peak.
 
 | Kind | ID | State |
 |---|---|---|
-| Wrong answer | [T227](bugs/t227-stale-directory-during-rename.md) | Plain calls, no fault, also in version 3. Its entry has a fix to try. No test. |
+| Collapse | T228 | 2,010 mounts reach 3,000 calls/s. [The diagnosis](design/many-mounts.md) has the ordered steps. |
+| Failed calls | T229 | 1,317 of 2,010 reads of one file gave `EIO`. [The fix](design/hot-reads.md) has run only in virtual time. |
+| Failed operation | T230 | Its test's [timing was changed](design/test-changes.md) instead of the product |
 | Loss | N16 | An asynchronous read into a mapping loses its bytes at an expiry, without an error. The kernel reports no pin. |
 | Loss | | [An LMDB transaction that outlives its lost lock](bugs/lost-lock-of-shared-memory.md) can overwrite later commits. Reasoned, not reproduced. A fence on all files of a process was rejected. |
 | Wrong answer | K15, formerly T138 | A cut-off mount that needs [over 5 s to drop its pages](design/expiry-margin.md) has stale mappings. Some bound is unavoidable, but 5 s is a choice. |
-| Copies | T225, T226 | `cp -r --update` leaves another user the owner of a directory. Into a local destination, it can replace a file that changed after its last check. Neither ID has an expected failure. |
+| Loss | | `cp -r --update` can replace a concurrent change of a local file where there is no `RENAME_EXCHANGE`, or no lease reveals the writer |
+| Access | | A single-file `nereid cp` replaces its destination as `mv` does, so an ACL that denied a user is gone. That is the released behavior for modes, and was only documented. |
 | Failed calls | N36, T91, T223 | Regressions of the size cache and the read gate. N36 fell from 40 of 4,443 splices to 28 of 5,368, and [has no known fix](design/size-cache.md). Its rest has no test. |
 | Failed calls | K34 | At 1.4 s of latency, writes gave `EIO` and a read hung for over 260 s. A request that its coordinator repeats for over 40 s can end as `EXPIRED`. |
 | Stalls | T113, T222 | No error in the last runs. A slow link stalls calls for 4 to 8 s, and for the whole fault if another node is down. A half-open connection stalls them for 6 s. |
-| Unmeasured | | T113's fix also takes the leadership from [a healthy node that alone fills its link](design/test-changes.md) |
-| Failed calls | T44, T26, T142, K20, N19, T13, T102, T204 | Unchanged |
+| Failed calls | T44, T26, T142, K20, N19, T13, T102, T204, T231, T232 | Not worked on |
 
 ## Losses and wrong answers
 
@@ -30,12 +29,12 @@ Further speed work waits for T227. The three rows after it are limits in the [fa
 |---|---|---|
 | Mount changes A to E, and explicit restores | Built. T221 and T118 are fixed. The rests of N16 and T138, and K14, K18 and T57, are in the failure model. | SQLite's WAL mode, HDF5, conda and Java were not tried by hand after T221's fix |
 | Each fix has a test that fails in version 3 | Most were seen failing | Not seen for T25, T82, T165, T175, G5 and the start-up refusals. The restore table does not compile on version 3. |
-| The defect scripts, without `load/` | 107 of 114 at 5a5d2af; none shows its bug | `k1_append_flags_unreadable`, `k3_failed_aio_truncates_appends` and `failed_append_then_plain_overwrite` end in the intended refusal. `restored_cluster_reuses_inodes` is ported. `renewal_ignores_replaced_nodes` stops at an expired admin certificate (K39's new rule) and needs a port. `dead_drive_not_replaced` and `stalled_drive` failed their set-up, which needs `mkfs.xfs`. |
-| The promises under faults, by an independent tester | 1.34 million recorded calls on 3 and 7 nodes at e0d1734 and 7e2a932, with 22 power cuts of all nodes: no violation, two undecided histories, and a clean `fsck`. At dc4b0d9, 887,000 calls with 13 power cuts had none either, but a workload of concurrent renames found T227. | T227. Two calls by path gave `ESTALE` during such renames, which did not repeat. A busy mount logs "cannot tell the other mounts" at `SIGTERM` |
-| pjdfstest | 8,798 of 8,798 at a00e87f | Repeat |
-| The concurrent test with faults, 20 minutes | 12 minutes on five seeds, before the last fixes | The full run |
+| The defect scripts, without `load/` | 108 of 114 at f1b3218; none shows its bug | `k1_append_flags_unreadable`, `k3_failed_aio_truncates_appends` and `failed_append_then_plain_overwrite` end in the intended refusal. `restored_cluster_reuses_inodes` is ported. `renewal_ignores_replaced_nodes` stops at an expired admin certificate (K39); a copy that renews it passes. `restore_without_birth_times` failed its set-up in one run of five. |
+| The promises under faults, by an independent tester | 546,839 recorded calls from bcf9fd4 to f1b3218: no violation, and one undecided history. A stale read of immutable files ended with the removal of their page cache. At 7df147d, 423,151 calls with 24 power cuts of all nodes had no violation, two undecided histories and a clean `fsck`. | One violation of another check lost its text; five repeats showed only T232. No test had a live client that cannot pin. Tables that were damaged after power cuts are attributed to a harness that mounted its image twice; 67 cuts without that had none. |
+| pjdfstest | 8,798 of 8,798 at d08293f | |
+| The concurrent test with faults, 20 minutes | Seven seeds of 3 minutes at f1b3218 | |
 | The mount's tests on Linux 6.1 and 6.12 | Subsets only. Three timed out on 6.1 under emulation. | The full runs |
-| The mount in 12,000 lines | About 15,500, in the design's packages | 3,500 lines |
+| The mount in 12,000 lines | About 18,300, in the design's packages | 6,300 lines |
 | One tester each for the mount and restores | 6 and 9 finds, each with a fix or a row | Only their fixers have rechecked most fixes. Client configurations still pin no cluster ID. |
 | Formats 1 to 3 open whole, also restored | Tested in CI | Regenerate the fixture of format 4 before its release: it predates the store states |
 
@@ -44,7 +43,7 @@ Further speed work waits for T227. The three rows after it are limits in the [fa
 | Target | Last result | Remains |
 |---|---|---|
 | 300 writes of 4 GB with faults and no error | [Met once](design/overload-at-scale.md) at c258fad | Repeat with `--keep-files` for `fsck`, and with faults throughout the commits |
-| 480 streams: no call over 2 s | 4.4 s at c258fad, from 34.6 s | Measure the slowest worker |
+| 480 streams: no call over 2 s | 5.1 s in 80 s of load on 60 nodes at bcf9fd4, with many brief suspicions | The slowest machines |
 | Both load scripts five times in a row | Streams: five of five, and once since the speed work. Large writes: no error in the last runs. | Five of each on one final build |
 | Saturated links: 45 MiB/s, at most 1.6 bytes per byte | 128 writers: 60.5 at 1.50. Four writers: 39.9 and 47.7, on a busy machine. | Repeat on a quiet one |
 | CPU quotas: no error | Met, with no expired session | 1.61 to 1.71 bytes per byte, mostly repeats in the first 4 s |
@@ -54,58 +53,81 @@ Further speed work waits for T227. The three rows after it are limits in the [fa
 
 ## Speed
 
-The scorecard ran six times on each of c351041 and 29a85d5, alternately, in two series on 32-core virtual machines with Linux 6.18. Their hosts were busy: the processors waited for 11 to 158 s per run, and the ranges of the metadata cases overlap. The figures are medians and ranges, and a ratio above 1 is better.
+The scorecard ran three times on each of c351041 and 44c092f, alternately. [Performance](../docs/performance.md) has the medians and ranges, many of which overlap. A ratio above 1 is better.
 
-| Case | c351041 | 29a85d5 | Ratio | Target |
-|---|---|---|---|---|
-| 4 KiB write, ms | 1.64 (1.52 to 1.71) | 1.31 (1.12 to 1.47) | 1.25 | 2 |
-| Appends/s | 13,620 (11,830 to 15,910) | 17,510 (13,880 to 19,910) | 1.29 | 1.6 |
-| Small files/s | 1,564 (937 to 2,047) | 1,768 (1,091 to 2,218) | 1.13 | 1.6 |
-| The same in one directory | 521 (496 to 638) | 527 (451 to 588) | 1.01 | 1.6 |
-| `stat`/s | 18,680 (11,400 to 22,370) | 20,075 (10,960 to 25,520) | 1.07 | 1.8 |
-| `ls -l`, s | 2.02 (1.65 to 2.05) | 1.10 (1.07 to 1.27) | 1.84 | 1.5 |
-| 32 KiB reads, MB/s | 162 (146 to 190) | 367 (306 to 413) | 2.26 | 4 |
-| 4 MiB reads, MB/s | 596 (554 to 669) | 1,732 (1,549 to 1,831) | 2.90 | 2.5 |
-| Skewed reads/s | 25,800 (24,530 to 28,720) | 35,645 (27,930 to 45,080) | 1.38 | 3 |
-| 16 writers of one file, MB/s | 262 (232 to 290) | 548 (393 to 681) | 2.09 | 3 |
-| Handoff, 1 × 16 KiB, MB/s | 7.9 (7.6 to 8.7) | 9.6 (8.5 to 11.0) | 1.22 | 2.2 |
-| 1 × 128 KiB | 41.5 (40.2 to 44.1) | 49.6 (43.1 to 56.9) | 1.20 | 1.8 |
-| 1 × 4 MiB | 158 (146 to 164) | 250 (241 to 278) | 1.58 | 2.6 |
-| 64 × 16 KiB | 113 (84.8 to 139) | 146 (82.6 to 151) | 1.29 | 2.5 |
-| 16 × 1 MiB | 340 (278 to 355) | 542 (492 to 579) | 1.59 | 1.7 |
-| 8 × 4 MiB | 514 (354 to 588) | 603 (459 to 703) | 1.17 | 1.3 |
-| 8 × 4 MiB, CPU s/GB | 16.7 (15.6 to 17.8) | 15.9 (15.3 to 17.5) | 1.05 | 2 |
-
-| Path | Bottleneck | Next |
+| Case | Ratio | Target |
 |---|---|---|
-| [Small streams](design/stream-cost.md) | 18 disk requests for one write, and 16,000 to 20,000 a second for 64 streams. One stream writes 13 bytes per byte, up from 9, because of the marker's copy. | Fewer requests per sync; the log's nodes produce the chunks |
-| `sendfile` | 6 to 14 times as long as `cp`, against 4 | No safe design is known |
-| [Large writes](design/provisional-holder.md) | Half of the CPU time is Raft, syncs and wakeups for each chunk on six nodes | Sending in slices, the request's copy, several chunks per entry, and reservations |
-| [Commits and small files](design/commit-path.md) | Three commits per file, and no dominant step | Fewer commits |
-| [Small reads](design/read-path.md) | The handler takes 67 µs on Linux 6.18 and 20 on 7.3. A failed io_uring probe probably keeps the inspection on. | Confirm that, and avoid the inspection there |
-| [The read cache](design/read-cache.md) | A second read or mapping of a 2 GiB file fetches nothing. The first took 4.7 to 8.7 s instead of 2.9 while the cache grew, on a busy machine. Sparse faults fetch seven times as much as before. | Real memory pressure and 300 mounts are untested |
-| [Lookups](design/kernel-entries.md) | `import numpy`, `git status` and `du` take 2.5 to 8 times as long as on MooseFS | Check that entries are cached on Linux 6.18 |
-| Not built | | `--cache-directory`, `chattr +i`, a reader beside a writer, readahead for long round trips, `bench handoff --duration`, and every run on separate machines |
+| 4 KiB write, ms | 1.27 | 2 |
+| Appends/s | 1.09 | 1.6 |
+| Small files/s | 1.04 | 1.6 |
+| The same in one directory | 1.10 | 1.6 |
+| `stat`/s | 0.90 | 1.8 |
+| `ls -l`, s | 1.50 | 1.5 |
+| 32 KiB reads, MB/s | 2.77 | 4 |
+| 4 MiB reads, MB/s | 2.96 | 2.5 |
+| Skewed reads/s | 2.05 | 3 |
+| 16 writers of one file, MB/s | 2.64 | 3 |
+| Handoff, 1 × 16 KiB, MB/s | 1.26 | 2.2 |
+| 1 × 128 KiB | 1.33 | 1.8 |
+| 1 × 4 MiB | 1.86 | 2.6 |
+| 64 × 16 KiB | 1.15 | 2.5 |
+| 16 × 1 MiB | 1.42 | 1.7 |
+| 8 × 4 MiB | 1.22 | 1.3 |
+| 8 × 4 MiB, CPU s/GB | 1.23 | 2 |
+
+| [On 60 nodes](design/handoff-on-separate-machines.md), one run each at bcf9fd4 | Result | Target |
+|---|---|---|
+| 180 × 4 MiB | 1.67 times MooseFS, and 61% of the limit | 2, and 70% |
+| 480 × 128 KiB | 0.66 times MooseFS on other machines | Above 1, and three times c351041, which was not run |
+| 480 × 16 KiB | 57% of the limit | 60%, and three times c351041 |
+| The first with faults | No error, 81% of the rate, and 3.9 s | 90%, and 2 s |
+
+| Path | State | Next |
+|---|---|---|
+| [Small streams](design/small-write-floors.md) | Even unsafe prototypes miss most targets. Their code is not in the history. | Fewer network bytes on the nodes, now 4.5 per byte |
+| `sendfile` | 7.1 to 8.5 times as long as `cp`, against 4. An emulated redesign took 4.7 to 5.7. | |
+| [Large writes](design/large-write-cpu.md) | The nodes' processors are the limit on separate machines | Slices, and the request's copy |
+| [Small files](design/one-directory.md) | Three commits per file, each of a call. At 7df147d, `stat` gave 0.26, 1.25 and 1.37 times c351041 in three pairs; the host was contended in the first two. | |
+| [Small reads](design/read-path.md) | One `/proc` call per read remains up to Linux 6.18 | |
+| [Immutable files](design/immutable-files.md) | The page cache matched ext4, but was stale after a mount had ended, and is removed | |
+| [The read cache](design/read-cache.md) | A second read or mapping of a 2 GiB file fetches nothing. The first took 4.7 to 8.7 s instead of 2.9 while the cache grew, on a busy machine. | Real memory pressure |
+| [Lookups](design/kernel-entries.md) | `import numpy`, `git status` and `du` last took 2.5 to 8 times as long as on MooseFS | Measure again, and with every processor busy |
+
+## Scale
+
+| Target | Last result | Remains |
+|---|---|---|
+| [No node above 1.5 times the median](design/load-placement.md) | 1.06 to 1.29 in CPU time on nine nodes | Logs and chunks count as no load |
+| [Upkeep under 10% of a core](design/mount-upkeep.md) | About 2 cores | Renewals relayed in batches |
+| [One directory and one log at 2.5 times; fair queues](design/one-directory.md) | About 1.1 times. A quiet client slows 2 to 2.9 times instead of 6 to 7. | 300 appenders are unmeasured |
+| Repair and scrub | The scrub is in disk order, and `status` gives the rates | Repair in disk order, and every measurement with hard disks |
+| 20,000 deletions/s | 400,000 orphans in 98 s, the last 157,000 in 10 s, on a busy machine | One node still reclaims a directory's orphans |
+| [Merges](design/range-merges.md) | 1,500 seeds with 15,618 merges, and 347 merges of real processes under faults: no violation | A small, busy data range can merge and split every 10 minutes |
+| 2,000 real mounts | T228 and T229 | 80 million files, 30 minutes of `bench mixed`, and `docs/scaling.md`, which has mostly figures of format 1 |
+
+## Projects
+
+| Target | Last result | Remains |
+|---|---|---|
+| [Usage and quotas](design/usage-and-quotas.md) | Writers stop in 1.1 to 3.7 s. `usage` takes under 0.07 s at 10 million inodes. | T231. A slow stream can take 7.5 s, by calculation, and mapped stores are exempt. |
+| ACLs | 9,600 random calls agree with ext4 | They need `nereid acl enable` and a remount |
+| Commands for ordinary users, and deployment | Built | No RHEL kernel, RPM distribution or kubelet was tested. The RPM names no license. |
+| An independent tester | Four finds. One is fixed, one is T231, and two are the replacement by `nereid cp` above. | Those three |
 
 ## Snapshots
 
 | Target | Last result | Remains |
 |---|---|---|
-| The commands, `.snapshots`, `cp -r`, `rm -r` and the manual's procedures | Built, and tested in CI | ACLs, T225 and T226 |
+| The commands, `.snapshots`, `cp -r`, `rm -r` and the manual's procedures | Built, and tested in CI | |
 | The history check and the simulation | 183 snapshots under skewed clocks, and 200 seeds in CI: no violation | The soak does not detect a missing pause, and one seed had 183 slow calls on a busy machine. Invariant 2 has no planted bug. |
 | Space returns, also on full disks | Met on three nodes | A tester once saw 31 inodes 75 s after removing everything |
 | Creation under 3 s with 10,000 ranges under load | 0.12 s in virtual time | Real time, and the cost of 11 snapshots |
 | `cp -r` 50 times `rsync`; `rm -r` 20 times | 98 and 116 times, in one run each on a busy machine | Three alternating runs |
 | An independent tester | Nine finds, none in a snapshot's content. All pass at 29a85d5. | |
 
-## Not started
-
-- **2,000 mounts:** 100,000 calls/s through mounts (last: 86,000 with 300 mounts, version 1), placement by load, lease upkeep, batching, repair and reclamation rates, merges.
-- **Projects:** quotas, ACLs, commands for ordinary users (G16), deployment. G13, G15 and G17 are fixed; G14's change to the unit is untested.
-
 ## Structure and documents
 
-- Done: `logclient`, `chunkclient`, `capacity`, `identity`, `quorum`, `liveness`, status collection in `monitor`, the known issues, the failure model and this journal's index.
-- Remains: splitting `Replica`, `cluster/recovery`, `statemachine`, the ambiguous terms, six backoffs and the other duplicates, the race exclusions, the known-bug scripts, a README under 900 words, and the pages for pipeline authors.
-- Not run on this code: both strict one-hour soaks, all planted bugs, and the figures of the README and `docs/performance.md`.
-- `TestManyStreamsFitInTheMemoryOfOneMount` peaks near 200 MiB against a limit of 256. `.ci/run` took 17 minutes beside other load.
+- Done: `logclient`, `chunkclient`, `capacity`, `identity`, `quorum`, `liveness`, status collection in `monitor`, the known issues, the failure model, the README, the page for pipeline authors and this journal's index.
+- Remains: splitting `Replica`, `cluster/recovery`, `statemachine`, the ambiguous terms, six backoffs and the other duplicates, the race exclusions and the known-bug scripts.
+- Not run on this code: both strict one-hour soaks, all planted bugs, and the figures for the Go client, `nereid cp`, MooseFS on one machine and e316b22.
+- `TestManyStreamsFitInTheMemoryOfOneMount` peaks near 200 MiB against a limit of 256. `.ci/run` took 18.5 minutes beside other load.

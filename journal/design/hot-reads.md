@@ -24,3 +24,5 @@ These numbers are from virtual time, with outbound links of 4 MiB/s (`kv/payload
 - The first 128 MiB of a burst, and responses in the kernel's socket buffers, get no report and can still be hedged. They cause the 512 fetches above.
 - A node whose link is degraded looks busy once 128 MiB wait for it, and further reads then wait too.
 - A hot file is still served by the members of its few ranges.
+- The fix has not run on real machines, whose logs also had many suspicions that the reproduction lacks.
+- By reading only: `frameWriter.run` may not release a batch if its connection closes during the handoff. That would leak response memory.

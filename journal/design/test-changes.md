@@ -392,3 +392,19 @@ The other six tests of `pagecopies_test.go`, `expirymargin_test.go` and `mappeds
 The first review also found 235fb0c and c423094 stricter, and this gap, by reading:
 
 - Since 5cb5cec, CI simulates 200 snapshot seeds, without the check that a snapshot occurred, and none with slow nodes.
+
+## Changes since 1dcd47a
+
+Someone who wrote none of them reviewed those up to ae5c233.
+
+| Change | Verdict |
+|---|---|
+| `TestQueueingDoesNotMakeALinkSlow`, the six offsets of the snapshot test, the check that a snapshot occurred, and the page copy test above | Restored. 3deb462 and a89737f had weakened the last. |
+| 2fb2bd5 overwrote `acceptance/join_test.go` | It deleted three tests by mistake. 5463dd8 restores them. |
+| Every fifth simulation seed gained the project workload | That changed existing seeds. 77e36a4 moves it to the merge seeds. |
+| The leak check exempts `TableUsage` | Slightly weaker: its sum is checked only before the deletions. Not corrected. |
+| The kernel version test, the scrub's minimum duration, and two tests of T227 | Changed with the design |
+
+Not reviewed: the merge seeds, and bd315eb, which removes the tests of the page cache of immutable files with that cache.
+
+**26db4a2 changes the timing of a failing test instead of the product.** `TestDecommissionMovesReplicasOffANodeThatFills` failed 1 of 29 runs from T230. It now fills its node before placement moves anything. It still fails without `planSpaceBalance`, but no test shows T230. Fix T230, and then restore the former set-up.
