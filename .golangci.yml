@@ -173,7 +173,7 @@ linters:
           files: ["**/internal/kv/routing/**", "**/internal/kv/mvcc/**", "**/internal/kv/readlease/**", "**/internal/kv/recordlog/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvclient, desc: it is at a higher level }
-            - { pkg: github.com/nereidfs/nereid/internal/kv/machine, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/statemachine, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/replication, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/logclient, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/chunkclient, desc: it is at a higher level }
@@ -181,7 +181,7 @@ linters:
             - { pkg: github.com/nereidfs/nereid/internal/kv/payloadserver, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
         kv-level-2:
-          files: ["**/internal/kv/kvclient/**", "**/internal/kv/machine/**", "**/internal/kv/replication/**", "!$test"]
+          files: ["**/internal/kv/kvclient/**", "**/internal/kv/statemachine/**", "**/internal/kv/replication/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/logclient, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/chunkclient, desc: it is at a higher level }
@@ -278,7 +278,7 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/mvcc, desc: it is server code }
             - { pkg: github.com/nereidfs/nereid/internal/kv/readlease, desc: it is server code }
-            - { pkg: github.com/nereidfs/nereid/internal/kv/machine, desc: it is server code }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/statemachine, desc: it is server code }
             - { pkg: github.com/nereidfs/nereid/internal/kv/replication, desc: it is server code }
         mount:
           files: ["**/internal/fs/mount/**", "!$test"]

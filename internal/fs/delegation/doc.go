@@ -17,7 +17,7 @@
 //
 // A Stream decides when a file gets a delegation (stream.go). A holder sends the
 // records (holder.go), and checkpoints and returns in the background (checkpoint.go).
-// A Revoker runs in each node (revoker.go). Package machine enforces a delegation at
+// A Revoker runs in each node (revoker.go). Package statemachine enforces a delegation at
 // apply, package kvserver answers stat from the tail of the log, and package kvclient
 // adds the holder's records to its own reads.
 //

@@ -1,7 +1,7 @@
 // Package quota reads the usage of the filesystem, and administers its projects.
 //
 // An account is the inodes of one user in one project. Each metadata range counts the changes of its stat
-// keys as it applies them (kv/machine/usage.go), so the usage of an account is a sum over the ranges, and
+// keys as it applies them (kv/statemachine/usage.go), so the usage of an account is a sum over the ranges, and
 // needs no scan. Package fs has the rules of projects, and refuses calls with EDQUOT.
 //
 // The leader of wire.QuotaGroup runs the Coordinator, which has four independent jobs:

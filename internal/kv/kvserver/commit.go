@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -18,7 +18,7 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 	for {
 		descriptor := r.replica.GetDescriptor()
 		if !descriptor.ContainsGroup(transaction.AnchorGroup) {
-			return nil, machine.ErrOutOfBounds
+			return nil, statemachine.ErrOutOfBounds
 		}
 		if !r.replica.IsLeader() {
 			return nil, replication.ErrNotLeader
@@ -27,7 +27,7 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 		if err != nil {
 			return nil, err
 		}
-		var result *machine.Result
+		var result *statemachine.Result
 		if slices.ContainsFunc(transaction.Operations, func(operation *wire.Operation) bool { return !descriptor.ContainsGroup(operation.Group) }) {
 			result, err = r.runAttempt(ctx, descriptor, transaction)
 		} else {
@@ -39,7 +39,7 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 		if releaseSpace(); err == nil {
 			return result.Outcome, nil
 		}
-		if !errors.Is(err, machine.ErrAttemptAborted) {
+		if !errors.Is(err, statemachine.ErrAttemptAborted) {
 			return nil, err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/nereidfs/nereid/internal/base/slowlog"
-	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -61,7 +61,7 @@ func newResolveCommand(group uint64, resolve *wire.ResolveRequest) *wire.Command
 
 // resolveLock applies resolve to a prepared lock, or finishes a continuation.
 func (r *rangeServer) resolveLock(ctx context.Context, group uint64, resolve *wire.ResolveRequest) (*wire.Outcome, error) {
-	var lock *machine.Lock
+	var lock *statemachine.Lock
 	err := r.replica.View(func(*wire.RangeDescriptor) error {
 		lock = r.FindLock(group, resolve.AttemptId)
 		return nil
@@ -77,14 +77,14 @@ func (r *rangeServer) completeOutcome(ctx context.Context, group uint64, id *wir
 	if len(outcome.GetPendingValueIndexes()) == 0 {
 		return outcome, nil
 	}
-	continuationID := machine.GetContinuationID(outcome)
+	continuationID := statemachine.GetContinuationID(outcome)
 	if _, err := r.finishContinuation(ctx, group, continuationID); err != nil {
 		return nil, hideErrorCode(err)
 	}
 	var completed *wire.Outcome
 	err := r.replica.View(func(descriptor *wire.RangeDescriptor) (err error) {
 		if !descriptor.ContainsGroup(group) {
-			return machine.ErrOutOfBounds
+			return statemachine.ErrOutOfBounds
 		}
 		completed, err = r.GetOutcome(group, cmp.Or(id, continuationID))
 		return err

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -37,8 +37,8 @@ type participantError struct {
 func (participantError) Error() string { return "a participant's condition is false" }
 
 // runAttempt tries once to commit a transaction with groups outside descriptor.
-// It returns machine.ErrAttemptAborted if another attempt may succeed.
-func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (*machine.Result, error) {
+// It returns statemachine.ErrAttemptAborted if another attempt may succeed.
+func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (*statemachine.Result, error) {
 	commit, participants := partitionOperations(descriptor, transaction)
 	// A deposed coordinator cannot commit, and its client may have no other way to learn that.
 	ctx, stop := r.bindToLeadership(ctx)
@@ -57,7 +57,7 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 	running := r.store.attempts.beginAttempt(transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp), cancel)
 	commit.AttemptId = running.id
 
-	var result *machine.Result
+	var result *statemachine.Result
 	err = r.store.prepareParticipants(attemptContext, running, transaction.AnchorGroup, participants)
 	if failure, isFailure := errors.AsType[participantError](err); isFailure {
 		commit.Operations, commit.Failure, err = nil, failure.outcome, nil
@@ -87,10 +87,10 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 		case <-ctx.Done():
 		case <-time.After(attemptWaitTimeout):
 		}
-		return nil, machine.ErrAttemptAborted
+		return nil, statemachine.ErrAttemptAborted
 	}
 	if err != nil && errors.Is(context.Cause(ctx), replication.ErrNotLeader) {
-		return nil, machine.ErrAttemptAborted
+		return nil, statemachine.ErrAttemptAborted
 	}
 	return result, err
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
-	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -56,7 +56,7 @@ func (d *delegatedReads) admitRead(index int, delegation *wire.Delegation) bool 
 	return isAdmitted
 }
 
-// checkDelegations returns a *machine.DelegatedError if request needs a revocation. It runs under the replica's read lock.
+// checkDelegations returns a *statemachine.DelegatedError if request needs a revocation. It runs under the replica's read lock.
 func (r *rangeServer) checkDelegations(request snapshotRequest) error {
 	// A hold has revoked the delegations that began before its timestamp.
 	if request.timestamp != 0 {
@@ -74,7 +74,7 @@ func (r *rangeServer) checkDelegations(request snapshotRequest) error {
 		}
 	}
 	if len(conflicts) > 0 {
-		return &machine.DelegatedError{Delegations: conflicts}
+		return &statemachine.DelegatedError{Delegations: conflicts}
 	}
 	return nil
 }
@@ -98,7 +98,7 @@ func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) (
 		case !clock.Sleep(ctx, tailRetryDelay):
 			return nil, ctx.Err()
 		case time.Since(startTime) > tailTimeout && attemptCount >= minTailAttemptCount:
-			if _, err := r.revokeConflicts(ctx, &machine.DelegatedError{Delegations: unresolved}, false); err != nil {
+			if _, err := r.revokeConflicts(ctx, &statemachine.DelegatedError{Delegations: unresolved}, false); err != nil {
 				return nil, err
 			}
 			attemptCount = 0

@@ -18,8 +18,8 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -94,10 +94,10 @@ func (s *Store) revokeDelegation(ctx context.Context, delegation *wire.Delegatio
 	}
 }
 
-// revokeConflicts returns true if cause is a *machine.DelegatedError and its request
+// revokeConflicts returns true if cause is a *statemachine.DelegatedError and its request
 // may be repeated now. Otherwise it returns cause, or the error of a revocation. isContention starts regrantDelay.
 func (r *rangeServer) revokeConflicts(ctx context.Context, cause error, isContention bool) (mayRepeat bool, err error) {
-	conflict, isConflict := errors.AsType[*machine.DelegatedError](cause)
+	conflict, isConflict := errors.AsType[*statemachine.DelegatedError](cause)
 	if !isConflict {
 		return false, cause
 	}

@@ -1,6 +1,6 @@
 // Package kvserver serves the ranges of one node. It turns requests into reads and
 // log entries, and runs the parts of the commit protocol that are not replicated.
-// Package machine holds the replicated parts, and package mvcc the keys.
+// Package statemachine holds the replicated parts, and package mvcc the keys.
 //
 // A transaction within one range is one log entry. Any other is coordinated by
 // the leader of its anchor group, in attempts:

@@ -8,8 +8,8 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/payload"
@@ -29,12 +29,12 @@ var errorCodes = []struct {
 }{
 	{errNoReplica, wire.RangeError_MISROUTED},
 	{replication.ErrNotLeader, wire.RangeError_MISROUTED},
-	{machine.ErrOutOfBounds, wire.RangeError_MISROUTED},
+	{statemachine.ErrOutOfBounds, wire.RangeError_MISROUTED},
 	{errInvalidRequest, wire.RangeError_INVALID_REQUEST},
-	{machine.ErrPayloadRefused, wire.RangeError_INVALID_REQUEST},
-	{machine.ErrNotHeld, wire.RangeError_SNAPSHOT_EXPIRED},
-	{machine.ErrNamedSnapshotDeleted, wire.RangeError_NAMED_SNAPSHOT_DELETED},
-	{machine.ErrNamedSnapshotDamaged, wire.RangeError_NAMED_SNAPSHOT_DAMAGED},
+	{statemachine.ErrPayloadRefused, wire.RangeError_INVALID_REQUEST},
+	{statemachine.ErrNotHeld, wire.RangeError_SNAPSHOT_EXPIRED},
+	{statemachine.ErrNamedSnapshotDeleted, wire.RangeError_NAMED_SNAPSHOT_DELETED},
+	{statemachine.ErrNamedSnapshotDamaged, wire.RangeError_NAMED_SNAPSHOT_DAMAGED},
 	{errStateLost, wire.RangeError_STATE_LOST},
 	{errBytesMissing, wire.RangeError_BYTES_MISSING},
 	{payload.ErrNoSpace, wire.RangeError_NO_SPACE},

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -34,10 +34,10 @@ func newReleaseCommand(group, holdID uint64) *wire.Command {
 // and its delegations revoked. It covers every write that was acknowledged before the hold, and every
 // increment that was applied out of timestamp order.
 func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, holdTimestamp int64) (int64, error) {
-	return r.retryReadUntilUnlocked(ctx, func() (timestamp int64, conflict *machine.Lock, err error) {
+	return r.retryReadUntilUnlocked(ctx, func() (timestamp int64, conflict *statemachine.Lock, err error) {
 		err = r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
 			if !descriptor.ContainsGroup(span.LastGroup) {
-				return machine.ErrOutOfBounds
+				return statemachine.ErrOutOfBounds
 			}
 			timestamp, conflict = r.GetState().Timestamp, r.FindReadConflict(span, holdTimestamp)
 			return r.checkDelegations(snapshotRequest{spans: []mvcc.Span{span}})

@@ -11,7 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
-	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -53,7 +53,7 @@ func (w *lockWaiter) finish() {
 }
 
 // joinQueues adds the group of lock to w.queued, and gives all entries the priority of the wait for lock.
-func (w *lockWaiter) joinQueues(ctx context.Context, lock *machine.Lock) {
+func (w *lockWaiter) joinQueues(ctx context.Context, lock *statemachine.Lock) {
 	queued := map[uint64]*queuedWaiter{lock.Group: nil}
 	maps.Copy(queued, w.queued)
 	for group := range queued {
@@ -78,7 +78,7 @@ func (w *lockWaiter) leaveOtherQueues(group uint64) {
 }
 
 // waitForLock returns when lock may be gone, or when it is time to look again.
-func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error {
+func (w *lockWaiter) waitForLock(ctx context.Context, lock *statemachine.Lock) error {
 	defer slowlog.BeginStep().End(ctx, "wait for a lock")
 	w.joinQueues(ctx, lock)
 	waiterID := cmp.Or(w.lockHolderID, youngestRequestID)
@@ -124,7 +124,7 @@ func (w *lockWaiter) isAttemptFinished(ctx context.Context) bool {
 }
 
 // pushLock asks the anchor of lock for the outcome, and resolves the lock if there is one.
-func (s *Store) pushLock(ctx context.Context, lock *machine.Lock, waiterID *wire.RequestID) error {
+func (s *Store) pushLock(ctx context.Context, lock *statemachine.Lock, waiterID *wire.RequestID) error {
 	if lock.Continuation != nil {
 		return s.resolveGroup(ctx, lock.Group, lock.AttemptId, 0)
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/logclient"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/recordlog"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -55,7 +55,7 @@ func (r *rangeServer) serveLogKey(ctx context.Context, group uint64, request *wi
 	}
 	err = r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
 		if !descriptor.ContainsGroup(group) {
-			return machine.ErrOutOfBounds
+			return statemachine.ErrOutOfBounds
 		}
 		if log = r.FindLog(wire.LogKey{Group: group, DelegationID: request.DelegationId.GetKey()}).GetLog().CloneVT(); log != nil {
 			log.NodeIds = slices.DeleteFunc(log.NodeIds, func(nodeID uint64) bool { return descriptor.FindReplica(nodeID) == nil })

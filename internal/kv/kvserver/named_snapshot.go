@@ -10,8 +10,8 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -78,13 +78,13 @@ func (r *rangeServer) runSnapshotStep(ctx context.Context, command *wire.NamedSn
 	response, err := runStep(ctx, command)
 	if err != nil {
 		failure := fmt.Sprintf("range %016x: %v", r.replica.GetDescriptor().RangeId, err)
-		return &wire.SnapshotStepResponse{Failure: failure, IsRefused: errors.Is(err, machine.ErrSnapshotStepRefused)}
+		return &wire.SnapshotStepResponse{Failure: failure, IsRefused: errors.Is(err, statemachine.ErrSnapshotStepRefused)}
 	}
 	return response
 }
 
 // proposeSnapshotCommand also returns the groups of the range that has applied command.
-func (r *rangeServer) proposeSnapshotCommand(ctx context.Context, command *wire.NamedSnapshotCommand) (*machine.Result, *wire.GroupInterval, error) {
+func (r *rangeServer) proposeSnapshotCommand(ctx context.Context, command *wire.NamedSnapshotCommand) (*statemachine.Result, *wire.GroupInterval, error) {
 	firstGroup := r.replica.GetDescriptor().FirstGroup
 	result, err := r.proposeCommand(ctx, &wire.Command{Group: firstGroup, Body: &wire.Command_NamedSnapshot{NamedSnapshot: command}})
 	if err != nil {
@@ -171,7 +171,7 @@ func (r *rangeServer) addSnapshotTimestamps(reads []*wire.Read, results []*wire.
 		}
 		if err := r.replica.View(func(descriptor *wire.RangeDescriptor) error {
 			if !descriptor.ContainsGroup(read.Group) {
-				return machine.ErrOutOfBounds
+				return statemachine.ErrOutOfBounds
 			}
 			results[index].NamedSnapshots = r.ListSnapshotTimestamps()
 			return nil

@@ -11,16 +11,16 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // rangeServer is the state machine of one replica, with the state that is not replicated.
 type rangeServer struct {
-	*machine.Machine
+	*statemachine.Machine
 	store   *Store
 	replica *replication.Replica
 
@@ -52,7 +52,7 @@ func getRangeServer(replica *replication.Replica) *rangeServer {
 
 // proposeCommand applies command once, after it has revoked the delegations that conflict with it.
 // A lock conflict is part of the result.
-func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command) (*machine.Result, error) {
+func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command) (*statemachine.Result, error) {
 	for {
 		result, err := r.tryCommand(ctx, command)
 		if err == nil {
@@ -65,7 +65,7 @@ func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command)
 	}
 }
 
-func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*machine.Result, error) {
+func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*statemachine.Result, error) {
 	if keys, writerID := listWrittenKeys(command); len(keys) > 0 {
 		defer r.store.leases.EndWrite(keys)
 		recall := slowlog.BeginStep()
@@ -97,7 +97,7 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*m
 	if time.Since(startTime) >= clock.SlowTransferDuration {
 		r.slowCommandTime.Store(new(time.Now()))
 	}
-	result := applied.(*machine.Result)
+	result := applied.(*statemachine.Result)
 	return result, result.Err
 }
 
@@ -128,7 +128,7 @@ func (r *rangeServer) proposeForOutcome(ctx context.Context, command *wire.Comma
 // lockHolderID is the request that holds locks elsewhere meanwhile, if any.
 func (r *rangeServer) proposeUntilUnlocked(
 	ctx context.Context, command *wire.Command, lockHolderID *wire.RequestID,
-) (*machine.Result, error) {
+) (*statemachine.Result, error) {
 	waiter := lockWaiter{server: r, lockHolderID: lockHolderID, prepare: command.GetPrepare()}
 	defer waiter.finish()
 	for {

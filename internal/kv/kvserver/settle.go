@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -83,7 +83,7 @@ func (s *attemptSet) lockRequest(ctx context.Context, requestID *wire.RequestID)
 func (r *rangeServer) probeAttempt(group uint64, attemptID *wire.RequestID) (*wire.Outcome, error) {
 	switch {
 	case !r.replica.GetDescriptor().ContainsGroup(group):
-		return nil, machine.ErrOutOfBounds
+		return nil, statemachine.ErrOutOfBounds
 	case !r.replica.IsLeader():
 		return nil, replication.ErrNotLeader
 	case r.store.attempts.findAttempt(attemptID) == nil:
@@ -125,7 +125,7 @@ func (r *rangeServer) settleRequest(ctx context.Context, group uint64, settle *w
 func (r *rangeServer) readOutcome(ctx context.Context, group uint64, id *wire.RequestID) (outcome *wire.Outcome, err error) {
 	err = r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) (err error) {
 		if !descriptor.ContainsGroup(group) {
-			return machine.ErrOutOfBounds
+			return statemachine.ErrOutOfBounds
 		}
 		outcome, err = r.GetOutcome(group, id)
 		return err

@@ -7,7 +7,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
-	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -56,7 +56,7 @@ func (r *rangeServer) commitSharedAppend(ctx context.Context, transaction *wire.
 	case <-r.store.lifetime.Done():
 		return nil, errClosed
 	}
-	if errors.Is(queued.Err, machine.ErrNotShared) {
+	if errors.Is(queued.Err, statemachine.ErrNotShared) {
 		return r.commitTransaction(ctx, transaction)
 	}
 	return queued.Response, queued.Err

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/slowlog"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -37,11 +37,11 @@ type snapshotRequest struct {
 // readSnapshot calls read on a state in which no transaction on the spans is
 // prepared and unresolved, and returns the timestamp of that state.
 func (r *rangeServer) readSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (int64, error) {
-	return r.retryReadUntilUnlocked(ctx, func() (int64, *machine.Lock, error) { return r.tryReadSnapshot(ctx, request, read) })
+	return r.retryReadUntilUnlocked(ctx, func() (int64, *statemachine.Lock, error) { return r.tryReadSnapshot(ctx, request, read) })
 }
 
 // retryReadUntilUnlocked waits for each lock that tryRead meets, and returns the timestamp of the call that meets none.
-func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func() (timestamp int64, conflict *machine.Lock, err error)) (int64, error) {
+func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func() (timestamp int64, conflict *statemachine.Lock, err error)) (int64, error) {
 	waiter := lockWaiter{server: r}
 	defer waiter.finish()
 	for {
@@ -60,7 +60,7 @@ func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func()
 	}
 }
 
-func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (timestamp int64, conflict *machine.Lock, err error) {
+func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (timestamp int64, conflict *statemachine.Lock, err error) {
 	defer slowlog.BeginStep().End(ctx, "confirm leadership and read keys")
 	var snapshot *engine.Snapshot
 	closeSnapshot := func() {
@@ -116,14 +116,14 @@ func (r *rangeServer) hasCachedResults(reads []*wire.Read) bool {
 }
 
 // checkSpans runs under the replica's read lock.
-func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snapshotRequest) (*machine.Lock, error) {
+func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snapshotRequest) (*statemachine.Lock, error) {
 	if request.timestamp > r.GetState().Timestamp && !request.isNamed {
 		return nil, errReplicaBehind
 	}
 	for index := range request.spans {
 		span := &request.spans[index]
 		if !descriptor.ContainsGroup(span.FirstGroup) {
-			return nil, machine.ErrOutOfBounds
+			return nil, statemachine.ErrOutOfBounds
 		}
 		span.LastGroup = min(span.LastGroup, descriptor.LastGroup)
 		if request.isNamed {
@@ -133,7 +133,7 @@ func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snaps
 		} else if request.timestamp != 0 {
 			lastGroup, isHeld := r.FindHeldGroups(span.FirstGroup, request.timestamp)
 			if !isHeld {
-				return nil, fmt.Errorf("group %#x at timestamp %d: %w", span.FirstGroup, request.timestamp, machine.ErrNotHeld)
+				return nil, fmt.Errorf("group %#x at timestamp %d: %w", span.FirstGroup, request.timestamp, statemachine.ErrNotHeld)
 			}
 			span.LastGroup = min(span.LastGroup, lastGroup)
 		}

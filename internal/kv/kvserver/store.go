@@ -11,13 +11,13 @@ import (
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/logclient"
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/kv/payloadserver"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/recordlog"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -128,7 +128,7 @@ func Open(config Config) (*Store, error) {
 	config.Replication.WallClock = s.clock.wall
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
 		r := &rangeServer{store: s, replica: replica, appends: newAppendBatcher(), registry: readlease.NewRegistry(s.clock.source, replica.GetLeaderTerm)}
-		r.Machine = machine.New(s.engine, r)
+		r.Machine = statemachine.New(s.engine, r)
 		return r
 	}
 	err := s.loadLogs(&config.Replication, config.IsFirstStart)

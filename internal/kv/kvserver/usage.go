@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -77,7 +77,7 @@ func (r *rangeServer) reportUsage(ctx context.Context, group uint64, request *wi
 	view := &usageView{server: r}
 	defer view.close()
 	var startTimestamp int64
-	if _, err := r.retryReadUntilUnlocked(ctx, func() (_ int64, conflict *machine.Lock, err error) {
+	if _, err := r.retryReadUntilUnlocked(ctx, func() (_ int64, conflict *statemachine.Lock, err error) {
 		err = r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
 			if startTimestamp = cmp.Or(startTimestamp, r.GetState().Timestamp+1); request.Action == wire.UsageRequest_READ {
 				conflict = r.FindReadConflict(mvcc.Span{FirstGroup: descriptor.FirstGroup, LastGroup: descriptor.LastGroup}, startTimestamp)
@@ -89,7 +89,7 @@ func (r *rangeServer) reportUsage(ctx context.Context, group uint64, request *wi
 		return nil, err
 	}
 	if group < view.report.FirstGroup || group > view.report.LastGroup {
-		return nil, machine.ErrOutOfBounds
+		return nil, statemachine.ErrOutOfBounds
 	}
 	return view.buildReport(request.Action, group)
 }

@@ -80,7 +80,7 @@ func (w *Writer) mutateKey(operation *wire.Operation, previous *wire.Value, prog
 			w.observer.ObserveUsage(counter.GetAccount(), counter.GetUsage())
 		}
 		return previous, nil
-	case nil, *wire.Operation_Delegate, *wire.Operation_Checkpoint: // Package machine keeps the delegations.
+	case nil, *wire.Operation_Delegate, *wire.Operation_Checkpoint: // Package statemachine keeps the delegations.
 		return w.changeMark(group, key, previous, operation.MarkChange), nil
 	default:
 		w.recordError(fmt.Errorf("mutation %T is %w", mutation, wire.ErrUnknownContent))

@@ -7,7 +7,7 @@
 // The catalog is one key of a system group. A client only records its request there, with a compare-and-swap.
 // The leader of that key's range does the work (package coordinator), so another one resumes it after a crash.
 //
-// A range keeps a superseded version if a listed timestamp lies between the version and its successor (package machine).
+// A range keeps a superseded version if a listed timestamp lies between the version and its successor (package statemachine).
 // The collector keeps a dead chunk if one lies between the chunk and its garbage record (package maintenance). That record
 // waits in the range's retained index, from which the leader returns it to the work index once its snapshot is gone.
 //
