@@ -37,3 +37,7 @@ There were 39 faults: 29 during the staging and the first commits, none for the 
 - None of the 50 writers that were killed within 300 ms of the end of their input had committed. With commits of seconds, that kill never lands after the commit.
 - The planner ran 6,700 actions, of which about 1,900 can be splits.
 - `status` reported queues of up to 12.6 s.
+
+## The second question
+
+The first run had no fault during most commits, and its `fsck` saw no file. Credits, the failure detector and the placement of stripes have changed since. Are the 300 writes still free of errors with faults from the first byte to the last commit, and is `fsck` clean with the files in place? The same 145 machines are the smallest cluster that holds the data.
