@@ -21,14 +21,14 @@ func newClusterCommand() *cobra.Command {
 		newDirectoryCommand("stop", "End the processes, unmount, and keep the data", (*localcluster.Cluster).Stop),
 		newDirectoryCommand("add-node", "Start a new node with the next index", (*localcluster.Cluster).AddNode),
 		newDirectoryCommand("heal", "End the isolation of every node and mount", (*localcluster.Cluster).Heal),
-		newMemberCommand("kill", node, "Send SIGKILL to a node", localcluster.Member.Kill),
-		newMemberCommand("pause", node, "Send SIGSTOP to a node", localcluster.Member.Pause),
-		newMemberCommand("resume", node, "Send SIGCONT to a node", localcluster.Member.Resume),
-		newMemberCommand("start", node, "Restart a node from its disk", localcluster.Member.Start),
-		newMemberCommand("isolate", node, "Silently drop the traffic of a running node", localcluster.Member.Isolate),
-		newMemberCommand("kill", mount, "Send SIGKILL to a mount", localcluster.Member.Kill),
-		newMemberCommand("start", mount, "Restart a mount", localcluster.Member.Start),
-		newMemberCommand("isolate", mount, "Silently drop the traffic of a running mount", localcluster.Member.Isolate),
+		newDaemonCommand("kill", node, "Send SIGKILL to a node", localcluster.Daemon.Kill),
+		newDaemonCommand("pause", node, "Send SIGSTOP to a node", localcluster.Daemon.Pause),
+		newDaemonCommand("resume", node, "Send SIGCONT to a node", localcluster.Daemon.Resume),
+		newDaemonCommand("start", node, "Restart a node from its disk", localcluster.Daemon.Start),
+		newDaemonCommand("isolate", node, "Silently drop the traffic of a running node", localcluster.Daemon.Isolate),
+		newDaemonCommand("kill", mount, "Send SIGKILL to a mount", localcluster.Daemon.Kill),
+		newDaemonCommand("start", mount, "Restart a mount", localcluster.Daemon.Start),
+		newDaemonCommand("isolate", mount, "Silently drop the traffic of a running mount", localcluster.Daemon.Isolate),
 	)
 }
 
@@ -49,7 +49,7 @@ func newDirectoryCommand(name, description string, action func(*localcluster.Clu
 	}
 }
 
-func newMemberCommand(verb string, kind localcluster.Kind, description string, action func(localcluster.Member, context.Context) error) *cobra.Command {
+func newDaemonCommand(verb string, kind localcluster.Kind, description string, action func(localcluster.Daemon, context.Context) error) *cobra.Command {
 	return &cobra.Command{
 		Use:   fmt.Sprintf("%s-%s DIR INDEX", verb, kind),
 		Short: description,
@@ -63,7 +63,7 @@ func newMemberCommand(verb string, kind localcluster.Kind, description string, a
 			if err != nil {
 				return err
 			}
-			member, err := cluster.GetMember(kind, index)
+			member, err := cluster.GetDaemon(kind, index)
 			if err != nil {
 				return err
 			}

@@ -90,7 +90,7 @@ func printStatus(status *monitor.Status, options statusOptions) error {
 }
 
 func printSummary(table io.Writer, status *monitor.Status) {
-	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(member monitor.MemberStatus) bool { return !member.IsLive() })
+	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(member monitor.NodeStatus) bool { return !member.IsLive() })
 	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
 	if len(status.Overloads) > 0 {
 		fmt.Fprint(table, "Load:\toverloaded\n")
@@ -141,7 +141,7 @@ func printProgress(table io.Writer, label string, progress monitor.Progress) {
 }
 
 // formatVersions counts the nodes that run each version, which shows the progress of an upgrade.
-func formatVersions(nodes []monitor.MemberStatus) string {
+func formatVersions(nodes []monitor.NodeStatus) string {
 	nodeCounts := map[string]int{}
 	for _, member := range nodes {
 		if member.HasAnswered {
@@ -156,7 +156,7 @@ func formatVersions(nodes []monitor.MemberStatus) string {
 }
 
 // selectNodeRows returns the nodes that have a problem, unless all nodes fit.
-func selectNodeRows(status *monitor.Status) []monitor.MemberStatus {
+func selectNodeRows(status *monitor.Status) []monitor.NodeStatus {
 	if len(status.Nodes) <= maxDefaultNodeRows {
 		return status.Nodes
 	}
@@ -166,7 +166,7 @@ func selectNodeRows(status *monitor.Status) []monitor.MemberStatus {
 			hasProblem[address] = true
 		}
 	}
-	rows := slices.DeleteFunc(slices.Clone(status.Nodes), func(member monitor.MemberStatus) bool { return !hasProblem[member.Address] })
+	rows := slices.DeleteFunc(slices.Clone(status.Nodes), func(member monitor.NodeStatus) bool { return !hasProblem[member.Address] })
 	return rows[:min(len(rows), maxDefaultNodeRows)]
 }
 

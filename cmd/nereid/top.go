@@ -109,8 +109,8 @@ func formatActivity(activity *monitor.Activity, rowLimit int) string {
 	var text bytes.Buffer
 	table := newTable(&text)
 	fmt.Fprintf(table, "%s  %s", activity.Time.Format(time.TimeOnly), monitor.FormatCount(activity.NodeCount, "node"))
-	if activity.SilentNodeCount > 0 {
-		fmt.Fprintf(table, " (%d more did not answer)", activity.SilentNodeCount)
+	if activity.UnresponsiveNodeCount > 0 {
+		fmt.Fprintf(table, " (%d more did not answer)", activity.UnresponsiveNodeCount)
 	}
 	fmt.Fprintf(table, "  %s requests/s  read %s/s  write %s/s\n",
 		formatRate(activity.RequestsPerSecond), formatBytes(activity.ReadBytesPerSecond), formatBytes(activity.WrittenBytesPerSecond))

@@ -55,22 +55,22 @@ type attempt struct {
 	values              map[storeKey]*loadedValue
 	readCount           int
 	// snapshots holds the source of the value behind each of checks.
-	snapshots []snapshotID
+	snapshots []readSnapshotID
 	checks    []*wire.Operation
 	mutations []*wire.Operation
 	// leasedMutations holds the mutations whose keys the caller's next lookup will read.
 	leasedMutations []*wire.Operation
 }
 
-// snapshotID identifies values that were read at one instant. The zero value stands for the cache.
-type snapshotID struct {
+// readSnapshotID identifies values that were read at one instant. The zero value stands for the cache.
+type readSnapshotID struct {
 	readNumber int
 	group      uint64
 }
 
 type loadedValue struct {
 	value     *wire.Value
-	snapshot  snapshotID
+	snapshot  readSnapshotID
 	isChecked bool
 }
 
@@ -139,7 +139,7 @@ func (a *attempt) commitMutations(anchorGroup, reservationID uint64) (*wire.Outc
 
 // confirmReads reports whether the values that the plan used were all true at one instant.
 func (a *attempt) confirmReads() (bool, error) {
-	if slices.Contains(a.snapshots, snapshotID{}) {
+	if slices.Contains(a.snapshots, readSnapshotID{}) {
 		return false, nil
 	}
 	if reads, timestamps, isSufficient := a.listConfirmingReads(); isSufficient {
@@ -176,7 +176,7 @@ func (a *attempt) listConfirmingReads() (reads []*wire.Read, timestamps []int64,
 	return reads, timestamps, true
 }
 
-func (a *attempt) addCheck(snapshot snapshotID, check *wire.Operation) {
+func (a *attempt) addCheck(snapshot readSnapshotID, check *wire.Operation) {
 	a.snapshots, a.checks = append(a.snapshots, snapshot), append(a.checks, check)
 }
 
@@ -208,7 +208,7 @@ func (a *attempt) loadValues(keys ...storeKey) error {
 	}
 	a.readCount++
 	for index, key := range missingKeys {
-		a.values[key] = &loadedValue{value: results[index].Value, snapshot: snapshotID{a.readCount, key.group}}
+		a.values[key] = &loadedValue{value: results[index].Value, snapshot: readSnapshotID{a.readCount, key.group}}
 		a.cache.recordValue(key, results[index].Value)
 	}
 	return nil
@@ -232,14 +232,14 @@ func (a *attempt) getValue(key storeKey) (*wire.Value, error) {
 // Without a lease on it, the first attempt assumes true.
 func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, maximum int64) (bool, error) {
 	check := kvclient.Check(inode, schema.StatKey())
-	snapshot, field := snapshotID{}, minimum
+	snapshot, field := readSnapshotID{}, minimum
 	if !a.allowsSpeculation {
 		stat, err := a.kv.Get(a.ctx, inode, schema.StatKey())
 		if err != nil {
 			return false, err
 		}
 		a.readCount++
-		snapshot, field = snapshotID{a.readCount, inode}, stat.GetField(fieldIndex)
+		snapshot, field = readSnapshotID{a.readCount, inode}, stat.GetField(fieldIndex)
 		if stat == nil {
 			a.addCheck(snapshot, check.WithConditions(kvclient.IsAbsent()))
 			return false, newStaleError(inode)

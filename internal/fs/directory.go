@@ -23,7 +23,7 @@ type Directory struct {
 	// semaphore guards the other fields.
 	semaphore *semaphore.Weighted
 	// snapshot is nil if the whole listing is in page.
-	snapshot *kvclient.Snapshot
+	snapshot *kvclient.ReadSnapshot
 	// pageStarts is empty until a listing has begun. It has an element for each
 	// page that has been read, and one for the next page, if there is one.
 	pageStarts []pageStart

@@ -97,7 +97,7 @@ func TestQueuedReservationsOfPausedClientsExpireTogether(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer pausedCalls.Wait()
 		defer cancel()
-		leaderID := cluster.GetNode(cluster.WaitForLeader(file.GetInode())).GetDirectory().FindRoute(file.GetInode()).LeaderNodeId
+		leaderID := cluster.GetNode(cluster.WaitForLeader(file.GetInode())).GetGossipCache().FindRoute(file.GetInode()).LeaderNodeId
 		for range 4 {
 			client := cluster.StartClient().KV
 			for range 16 {

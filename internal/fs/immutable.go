@@ -37,7 +37,7 @@ func (a *attempt) requireMutableInodes(readsFlags bool) error {
 				return newImmutableError(inode)
 			}
 		} else if !a.putsAccess(inode) {
-			a.addCheck(snapshotID{}, kvclient.Check(inode, schema.AccessKey(), kvclient.FieldEquals(schema.AccessFieldIsImmutable, 0)))
+			a.addCheck(readSnapshotID{}, kvclient.Check(inode, schema.AccessKey(), kvclient.FieldEquals(schema.AccessFieldIsImmutable, 0)))
 		}
 	}
 	return nil

@@ -17,7 +17,7 @@ var errInodeExists = fmt.Errorf("the allocated inode number is in use: %w", sysc
 // requireUnusedInode makes the commit conditional on the absence of inode, whose access key is the last one to be deleted.
 func (a *attempt) requireUnusedInode(inode uint64) error {
 	if a.allowsSpeculation {
-		a.addCheck(snapshotID{}, kvclient.Check(inode, schema.AccessKey(), kvclient.IsAbsent()))
+		a.addCheck(readSnapshotID{}, kvclient.Check(inode, schema.AccessKey(), kvclient.IsAbsent()))
 		return nil
 	}
 	value, err := a.getValue(makeAccessKey(inode))

@@ -31,7 +31,7 @@ func (c *testCluster) makeDirectoriesInTwoRanges(client *testClient) (paths [2]s
 	for index := 0; paths[0] == "" || paths[1] == ""; index++ {
 		path := fmt.Sprint("/", index)
 		inode := client.makeDirectory(path)
-		paths[min(c.GetNode(0).GetDirectory().FindRoute(inode).Range.FirstGroup-wire.FirstMetadataGroup, 1)] = path
+		paths[min(c.GetNode(0).GetGossipCache().FindRoute(inode).Range.FirstGroup-wire.FirstMetadataGroup, 1)] = path
 	}
 	return paths
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/nereidfs/nereid/internal/base/metrics"
 )
 
-// maxHistoryCount limits the streamed intervals that are remembered without their bytes.
-const maxHistoryCount = 32 << 10
+// maxGhostCount limits the streamed intervals that are remembered without their bytes.
+const maxGhostCount = 32 << 10
 
 // Class selects the queue of an interval.
 type Class int
@@ -47,7 +47,7 @@ type Cache[Key comparable] struct {
 	queues               [classCount][]*segment[Key]
 	// openSegments get the next intervals. Each can be nil or evicted.
 	openSegments [classCount]*segment[Key]
-	history      *simplelru.LRU[position[Key], struct{}]
+	ghosts       *simplelru.LRU[position[Key], struct{}]
 }
 
 // position is the start of an interval.
@@ -67,7 +67,7 @@ func newCache[Key comparable](config Config, listLimits func() []memorylimit.Lim
 		config: config, listLimits: listLimits, memory: segmentAllocator{spares: make(chan []byte, maxSpareCount), tasks: tasks}, tasks: tasks,
 		limitBytes: config.MaxBytes, index: intervalIndex[Key]{},
 	}
-	c.history, _ = simplelru.NewLRU[position[Key], struct{}](maxHistoryCount, nil) // The only error is a size that is not positive.
+	c.ghosts, _ = simplelru.NewLRU[position[Key], struct{}](maxGhostCount, nil) // The only error is a size that is not positive.
 	if config.MinBytes < config.MaxBytes {
 		c.updateLimit()
 		tasks.StartTask(func() { c.followMemory(lifetime) })
@@ -136,7 +136,7 @@ func (c *Cache[Key]) reserveMemory(added *entry[Key], class Class) *buffer.Buffe
 	if length == 0 || length > SegmentBytes || c.limitBytes < SegmentBytes {
 		return nil
 	}
-	if c.history.Remove(start) {
+	if c.ghosts.Remove(start) {
 		class = Hot
 	}
 	if class != SingleUse && !c.openSegments[class].hasRoom(length) {
@@ -150,7 +150,7 @@ func (c *Cache[Key]) reserveMemory(added *entry[Key], class Class) *buffer.Buffe
 		open = c.openSegment(class, segmentMemory)
 	}
 	if open == nil {
-		c.history.Add(start, struct{}{})
+		c.ghosts.Add(start, struct{}{})
 		return nil
 	}
 	added.segment, added.segmentOffset = open, open.filledLength

@@ -62,7 +62,7 @@ func (c *Cache[Key]) evictExcess(addedBytes [classCount]int64) bool {
 	}
 	for _, evicted := range oldest.entries {
 		if c.index.removeEntry(evicted); class == Streamed {
-			c.history.Add(position[Key]{evicted.key, evicted.offset}, struct{}{})
+			c.ghosts.Add(position[Key]{evicted.key, evicted.offset}, struct{}{})
 		}
 	}
 	oldest.memory.Release()

@@ -35,8 +35,8 @@ func (w Writer) WriteGauge(name, help string, value float64, labels ...string) {
 	w.output <- prometheus.MustNewConstMetric(buildDescription(name, help, labels), prometheus.GaugeValue, value)
 }
 
-// WriteCondition writes a gauge that is 1 or 0.
-func (w Writer) WriteCondition(name, help string, isTrue bool, labels ...string) {
+// WriteBool writes a gauge that is 1 or 0.
+func (w Writer) WriteBool(name, help string, isTrue bool, labels ...string) {
 	value := 0.0
 	if isTrue {
 		value = 1

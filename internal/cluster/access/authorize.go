@@ -22,7 +22,7 @@ func AuthorizeCall(caller certificate.Identity, message rpc.Message) error {
 		if caller.Role == certificate.RoleReadOnly && !kvclient.IsOwnedID(uint64(caller.ID), request.ClientId) {
 			return fmt.Errorf("%w: %v can poll only for its own leases", rpc.ErrAccessDenied, caller)
 		}
-	case *wire.SurveyPayloadsRequest:
+	case *wire.PayloadInventoryRequest:
 		if caller.Role != certificate.RoleNode && request.OfferingNodeId != 0 {
 			return fmt.Errorf("%w: %v cannot offer payloads, which requires the node role", rpc.ErrAccessDenied, caller)
 		}

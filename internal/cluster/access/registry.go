@@ -44,11 +44,11 @@ type registry struct {
 	// A record is replaced, never changed.
 	records map[uint64]*wire.AccessRecord
 	// snapshot is nil after a change.
-	snapshot *registrySnapshot
+	snapshot *registryState
 }
 
-// registrySnapshot is immutable.
-type registrySnapshot struct {
+// registryState is immutable.
+type registryState struct {
 	// records is ordered by creation.
 	records         []*wire.AccessRecord
 	content, digest []byte
@@ -140,7 +140,7 @@ func (r *registry) findRecord(kind Kind, id certificate.ID) *wire.AccessRecord {
 	return nil
 }
 
-func (r *registry) getSnapshot() *registrySnapshot {
+func (r *registry) getSnapshot() *registryState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.snapshot == nil {
@@ -150,7 +150,7 @@ func (r *registry) getSnapshot() *registrySnapshot {
 		encoded, _ := (&wire.AccessRecords{Records: records}).MarshalVT() // generated marshaling cannot fail
 		content := slices.Concat(r.fingerprint[:], encoded)
 		digest := sha256.Sum256(content)
-		r.snapshot = &registrySnapshot{records: records, content: content, digest: digest[:]}
+		r.snapshot = &registryState{records: records, content: content, digest: digest[:]}
 	}
 	return r.snapshot
 }

@@ -50,23 +50,23 @@ func newLink(nodeID uint64) *link {
 	}
 }
 
-func (d *Directory) runLink(ctx context.Context, partner *link) {
+func (d *Cache) runLink(ctx context.Context, partner *link) {
 	partner.ownership <- struct{}{}
 	defer func() { <-partner.ownership }()
 	for clock.Sleep(ctx, time.Until(partner.nextExchangeTime)) {
-		member, _ := d.FindMember(partner.nodeID)
-		hasMore, err := d.exchangeChanges(ctx, partner, member.Record)
+		node, _ := d.FindNode(partner.nodeID)
+		hasMore, err := d.exchangeChanges(ctx, partner, node.Record)
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
-			d.config.Logger.Debug("gossip failed", "address", member.Record.Address, "error", err)
+			d.config.Logger.Debug("gossip failed", "address", node.Record.Address, "error", err)
 			// A record of version 0 may belong to a node that is still starting.
-			if member.Record.Version > 0 {
+			if node.Record.Version > 0 {
 				partner.nextExchangeTime = time.Now().Add(idleInterval)
 			} else {
 				partner.nextExchangeTime = time.Now().Add(coalescingInterval)
 			}
-			d.suspectNode(member.Record)
+			d.suspectNode(node.Record)
 		case !hasMore:
 			partner.nextExchangeTime = time.Now().Add(coalescingInterval)
 			d.waitForChange(ctx, partner)
@@ -75,7 +75,7 @@ func (d *Directory) runLink(ctx context.Context, partner *link) {
 }
 
 // waitForChange returns when the log has an entry for partner, or after idleInterval.
-func (d *Directory) waitForChange(ctx context.Context, partner *link) {
+func (d *Cache) waitForChange(ctx context.Context, partner *link) {
 	timer := time.NewTimer(idleInterval)
 	defer timer.Stop()
 	for {
@@ -95,7 +95,7 @@ func (d *Directory) waitForChange(ctx context.Context, partner *link) {
 }
 
 // exchangeChanges pushes one page and pulls one page. It reports whether either side has another.
-func (d *Directory) exchangeChanges(ctx context.Context, partner *link, target *wire.NodeRecord) (hasMore bool, err error) {
+func (d *Cache) exchangeChanges(ctx context.Context, partner *link, target *wire.NodeRecord) (hasMore bool, err error) {
 	page, endSequence, hasMore := d.readPage(partner.pushedSequence, partner.pullCursor.SessionId)
 	response, err := d.callGossip(ctx, target, &wire.GossipRequest{ReceiverNodeId: partner.nodeID, Changes: page, PullCursor: partner.pullCursor})
 	if err != nil {
@@ -110,8 +110,8 @@ func (d *Directory) exchangeChanges(ctx context.Context, partner *link, target *
 }
 
 // probeNode sends target its own record, which it refutes in the response.
-func (d *Directory) probeNode(ctx context.Context, target *wire.NodeRecord) {
-	self, _ := d.FindMember(d.nodeID)
+func (d *Cache) probeNode(ctx context.Context, target *wire.NodeRecord) {
+	self, _ := d.FindNode(d.nodeID)
 	changes := &wire.GossipChanges{Nodes: []*wire.NodeRecord{self.Record, target}}
 	if _, err := d.callGossip(ctx, target, &wire.GossipRequest{Changes: changes}); err != nil {
 		d.config.Logger.Debug("probe failed", "address", target.Address, "error", err)
@@ -119,7 +119,7 @@ func (d *Directory) probeNode(ctx context.Context, target *wire.NodeRecord) {
 }
 
 // callGossip completes and sends request, and merges the response.
-func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, request *wire.GossipRequest) (*wire.GossipResponse, error) {
+func (d *Cache) callGossip(ctx context.Context, target *wire.NodeRecord, request *wire.GossipRequest) (*wire.GossipResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout.Scale(d.config.Client.GetDelay(target.Address)))
 	defer cancel()
 	request.ClusterId, request.SenderSessionId = d.config.ClusterID, d.sessionID
@@ -134,7 +134,7 @@ func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, req
 	return response, nil
 }
 
-func (d *Directory) handleGossip(_ context.Context, request *wire.GossipRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (d *Cache) handleGossip(_ context.Context, request *wire.GossipRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	if request.ClusterId != d.config.ClusterID {
 		return nil, nil, fmt.Errorf("this node belongs to cluster %016x, not to cluster %016x", d.config.ClusterID, request.ClusterId)
 	}
@@ -145,10 +145,10 @@ func (d *Directory) handleGossip(_ context.Context, request *wire.GossipRequest,
 	return d.buildResponse(request), nil, nil
 }
 
-func (d *Directory) buildResponse(request *wire.GossipRequest) *wire.GossipResponse {
+func (d *Cache) buildResponse(request *wire.GossipRequest) *wire.GossipResponse {
 	response := &wire.GossipResponse{Cursor: &wire.GossipCursor{SessionId: d.sessionID}}
 	if request.PullCursor == nil {
-		self, _ := d.FindMember(d.nodeID)
+		self, _ := d.FindNode(d.nodeID)
 		response.Changes = &wire.GossipChanges{Nodes: []*wire.NodeRecord{self.Record}}
 		return response
 	}
@@ -160,7 +160,7 @@ func (d *Directory) buildResponse(request *wire.GossipRequest) *wire.GossipRespo
 	return response
 }
 
-func (d *Directory) readPage(sequence, peerSessionID uint64) (page *wire.GossipChanges, endSequence uint64, hasMore bool) {
+func (d *Cache) readPage(sequence, peerSessionID uint64) (page *wire.GossipChanges, endSequence uint64, hasMore bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	page, endSequence = d.log.readPage(sequence, peerSessionID)

@@ -11,25 +11,25 @@ import (
 // follows neither repairs nor deletions, so the remaining voters of its ranges report its part instead.
 
 // isHolder reports whether the record of the node describes its replicas.
-func (m Member) isHolder() bool { return m.Record.GetCapacityBytes() > 0 && !m.HasLeft() }
+func (m Node) isHolder() bool { return m.Record.GetCapacityBytes() > 0 && !m.HasLeft() }
 
 // listHolders returns the records from which package capacity derives the bytes of all files.
-func (d *Directory) listHolders() (holders []*wire.NodeRecord) {
+func (d *Cache) listHolders() (holders []*wire.NodeRecord) {
 	soleHolderIDs := d.soleHolderIDs.Load()
-	for _, member := range d.ListMembers() {
-		if member.isHolder() || soleHolderIDs != nil && (*soleHolderIDs)[member.Record.NodeId] && member.Record.CapacityBytes > 0 {
-			holders = append(holders, member.Record)
+	for _, node := range d.ListNodes() {
+		if node.isHolder() || soleHolderIDs != nil && (*soleHolderIDs)[node.Record.NodeId] && node.Record.CapacityBytes > 0 {
+			holders = append(holders, node.Record)
 		}
 	}
 	return holders
 }
 
 // findSoleHolders returns the members of the ranges without a live one. No other node can report their part, so they stay holders.
-func (d *Directory) findSoleHolders() map[uint64]bool {
+func (d *Cache) findSoleHolders() map[uint64]bool {
 	isAbsent, soleHolderIDs := map[uint64]bool{}, map[uint64]bool{}
-	for _, member := range d.listUnorderedMembers() {
-		if member.Liveness != Live {
-			isAbsent[member.Record.NodeId] = true
+	for _, node := range d.listUnorderedNodes() {
+		if node.Liveness != Live {
+			isAbsent[node.Record.NodeId] = true
 		}
 	}
 	if len(isAbsent) < capacity.ReplicaCount {
@@ -51,7 +51,7 @@ type replicaBytes struct {
 }
 
 // measureReplicas takes the bytes that this node uses on its disk.
-func (d *Directory) measureReplicas(usedBytes uint64) replicaBytes {
+func (d *Cache) measureReplicas(usedBytes uint64) replicaBytes {
 	if d.config.ReplicaSizes == nil {
 		return replicaBytes{}
 	}

@@ -13,7 +13,7 @@ import (
 // a client can tell them: it asks every node for a route, and names the recovered range that it knows.
 
 // HasMissedRecovery reports whether a client has shown that this node's ranges were recovered without it. It must then serve no request.
-func (d *Directory) HasMissedRecovery() bool {
+func (d *Cache) HasMissedRecovery() bool {
 	recovered := d.missedRecovery.Load()
 	if recovered == nil {
 		return false
@@ -26,7 +26,7 @@ func (d *Directory) HasMissedRecovery() bool {
 }
 
 // observeRecovery trusts only a client that may delete every file anyway.
-func (d *Directory) observeRecovery(ctx context.Context, recovered *wire.RangeDescriptor) {
+func (d *Cache) observeRecovery(ctx context.Context, recovered *wire.RangeDescriptor) {
 	if caller, _ := rpc.GetPeerIdentity(ctx); recovered == nil || caller.Role == certificate.RoleReadOnly {
 		return
 	}
@@ -36,19 +36,19 @@ func (d *Directory) observeRecovery(ctx context.Context, recovered *wire.RangeDe
 }
 
 // isSupersededBy is false for a survivor that has yet to receive the route of recovered: it knows of the loss, or reaches the new replicas.
-func (d *Directory) isSupersededBy(recovered *wire.RangeDescriptor) bool {
+func (d *Cache) isSupersededBy(recovered *wire.RangeDescriptor) bool {
 	local := d.FindRoute(recovered.FirstGroup).GetRange()
 	if local == nil || local.GetRecoveryNumber() >= recovered.GetRecoveryNumber() || local.FindReplica(d.nodeID) == nil {
 		return false
 	}
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	hasMember := func(descriptor *wire.RangeDescriptor, isSelected func(*wire.NodeRecord) bool) bool {
+	hasNode := func(descriptor *wire.RangeDescriptor, isSelected func(*wire.NodeRecord) bool) bool {
 		return slices.ContainsFunc(descriptor.Replicas, func(replica *wire.ReplicaDescriptor) bool {
-			entry, isKnown := d.members[replica.GetNodeId()]
+			entry, isKnown := d.nodes[replica.GetNodeId()]
 			return isKnown && isSelected(entry.record)
 		})
 	}
-	isSilent := func(record *wire.NodeRecord) bool { return !isAnswering(record) }
-	return hasMember(local, isSilent) && !hasMember(local, IsDeclaredLost) && !hasMember(recovered, isAnswering)
+	isUnresponsive := func(record *wire.NodeRecord) bool { return !isAnswering(record) }
+	return hasNode(local, isUnresponsive) && !hasNode(local, IsDeclaredLost) && !hasNode(recovered, isAnswering)
 }

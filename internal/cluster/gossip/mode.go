@@ -13,16 +13,16 @@ import (
 const DrainedLossTimeout = 30 * time.Minute
 
 // GetMode returns what an administrator has decided for the node.
-func (m Member) GetMode() wire.NodeMode_Value { return m.Record.GetMode().GetValue() }
+func (m Node) GetMode() wire.NodeMode_Value { return m.Record.GetMode().GetValue() }
 
 // GetSelf returns this node.
-func (d *Directory) GetSelf() Member {
-	self, _ := d.FindMember(d.nodeID)
+func (d *Cache) GetSelf() Node {
+	self, _ := d.FindNode(d.nodeID)
 	return self
 }
 
 // GetOwnMode returns the mode of this node.
-func (d *Directory) GetOwnMode() wire.NodeMode_Value { return d.GetSelf().GetMode() }
+func (d *Cache) GetOwnMode() wire.NodeMode_Value { return d.GetSelf().GetMode() }
 
 // ComputeModeVersion returns the version of a mode that replaces one with previousVersion.
 func ComputeModeVersion(previousVersion uint64) uint64 {
@@ -31,21 +31,21 @@ func ComputeModeVersion(previousVersion uint64) uint64 {
 }
 
 // MergeMode publishes mode if the node nodeID is known and has no newer one. It returns the resulting value.
-func (d *Directory) MergeMode(nodeID uint64, mode *wire.NodeMode) wire.NodeMode_Value {
+func (d *Cache) MergeMode(nodeID uint64, mode *wire.NodeMode) wire.NodeMode_Value {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.mergeModeLocked(nodeID, mode)
-	return d.members[nodeID].record.GetMode().GetValue()
+	return d.nodes[nodeID].record.GetMode().GetValue()
 }
 
 // mergeModeLocked keeps mode if it is newer than the cached one. It leaves the time of a suspicion unchanged.
-func (d *Directory) mergeModeLocked(nodeID uint64, mode *wire.NodeMode) {
-	entry, isKnown := d.members[nodeID]
+func (d *Cache) mergeModeLocked(nodeID uint64, mode *wire.NodeMode) {
+	entry, isKnown := d.nodes[nodeID]
 	if !isKnown || compareModes(mode, entry.record.Mode) <= 0 {
 		return
 	}
 	entry.record = replaceMode(entry.record, mode)
-	d.members[nodeID] = entry
+	d.nodes[nodeID] = entry
 	d.appendChangeLocked(change{node: entry.record})
 	signal(d.addressSignal)
 	if nodeID == d.nodeID && IsDeclaredLost(entry.record) {
@@ -57,22 +57,22 @@ func (d *Directory) mergeModeLocked(nodeID uint64, mode *wire.NodeMode) {
 // inheritDecommissionLocked continues the decommission of a node that has given up its store and
 // rejoined under this ID. A decommission after the first start of this ID means only the former one.
 // A cancellation is inherited too, because a retired store may remember a decommission that has ended.
-func (d *Directory) inheritDecommissionLocked(nodeID uint64) {
+func (d *Cache) inheritDecommissionLocked(nodeID uint64) {
 	if !slices.Contains(d.config.FormerNodeIDs, nodeID) {
 		return
 	}
-	switch mode := d.members[nodeID].record.GetMode(); {
+	switch mode := d.nodes[nodeID].record.GetMode(); {
 	case mode.GetValue() == wire.NodeMode_DECOMMISSIONED:
 		if d.config.IsFirstStart && mode.Version < d.startVersion {
 			d.mergeModeLocked(d.nodeID, mode)
 		}
-	case d.members[d.nodeID].record.GetMode().GetValue() == wire.NodeMode_DECOMMISSIONED:
+	case d.nodes[d.nodeID].record.GetMode().GetValue() == wire.NodeMode_DECOMMISSIONED:
 		d.mergeModeLocked(d.nodeID, &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: mode.GetVersion()})
 	}
 }
 
 // DeclareLost durably decommissions the known ones of nodeIDs with the highest version, which no later change supersedes.
-func (d *Directory) DeclareLost(nodeIDs []uint64) error {
+func (d *Cache) DeclareLost(nodeIDs []uint64) error {
 	d.mutex.Lock()
 	for _, nodeID := range nodeIDs {
 		d.mergeModeLocked(nodeID, &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: math.MaxUint64})
@@ -87,7 +87,7 @@ func IsDeclaredLost(record *wire.NodeRecord) bool {
 }
 
 // WatchOwnLoss returns a channel that receives a value when this node learns that it is declared lost.
-func (d *Directory) WatchOwnLoss() <-chan struct{} { return d.lossSignal }
+func (d *Cache) WatchOwnLoss() <-chan struct{} { return d.lossSignal }
 
 func compareModes(a, b *wire.NodeMode) int {
 	return cmp.Or(cmp.Compare(a.GetVersion(), b.GetVersion()), cmp.Compare(a.GetValue(), b.GetValue()))
@@ -100,11 +100,11 @@ func replaceMode(record *wire.NodeRecord, mode *wire.NodeMode) *wire.NodeRecord 
 }
 
 // HasLeft reports whether the node is not expected to return.
-func (m Member) HasLeft() bool {
+func (m Node) HasLeft() bool {
 	return m.Liveness == Lost || m.Liveness == Unreachable && m.GetMode() == wire.NodeMode_DECOMMISSIONED
 }
 
 // IsRetained reports whether the node counts toward the size of the cluster: it is neither decommissioned nor the former ID of a replaced disk.
-func (m Member) IsRetained() bool {
+func (m Node) IsRetained() bool {
 	return m.GetMode() != wire.NodeMode_DECOMMISSIONED && !m.Record.IsReplaced
 }

@@ -9,19 +9,19 @@ import (
 )
 
 // RunPressureReports publishes the result of getPressure in the node's record until ctx ends.
-func (d *Directory) RunPressureReports(ctx context.Context, getPressure func() *wire.Pressure) {
+func (d *Cache) RunPressureReports(ctx context.Context, getPressure func() *wire.Pressure) {
 	for interval := usageInterval; clock.Sleep(ctx, interval); {
 		if interval = usageInterval; d.publishPressure(getPressure()) {
-			interval += usageInterval * time.Duration(len(d.listUnorderedMembers())/nodesPerUsageInterval)
+			interval += usageInterval * time.Duration(len(d.listUnorderedNodes())/nodesPerUsageInterval)
 		}
 	}
 }
 
 // publishPressure ignores a queue delay that has changed by less than a factor of two.
-func (d *Directory) publishPressure(pressure *wire.Pressure) (isPublished bool) {
+func (d *Cache) publishPressure(pressure *wire.Pressure) (isPublished bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	self := d.members[d.nodeID].record
+	self := d.nodes[d.nodeID].record
 	oldDelay, newDelay := self.Pressure.GetQueueDelay(), pressure.GetQueueDelay()
 	isSameKind := pressure.GetResource() == self.Pressure.GetResource() && pressure.GetIsStalled() == self.Pressure.GetIsStalled()
 	if isSameKind && max(oldDelay, newDelay) <= 2*min(oldDelay, newDelay) {

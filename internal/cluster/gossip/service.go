@@ -12,7 +12,7 @@ import (
 // maxLocateRouteCount bounds one LocateResponse, and applies when the request has no limit.
 const maxLocateRouteCount = 4096
 
-func (d *Directory) registerHandlers() {
+func (d *Cache) registerHandlers() {
 	rpc.Handle(d.config.Server, methodGossip, d.handleGossip)
 	rpc.Handle(d.config.Server, methodGetUsage, d.handleGetUsage)
 	rpc.Handle(d.config.Server, kvclient.MethodLocate, func(ctx context.Context, request *wire.LocateRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -26,7 +26,7 @@ func (d *Directory) registerHandlers() {
 	})
 }
 
-func (d *Directory) locateRoutes(request *wire.LocateRequest) *wire.LocateResponse {
+func (d *Cache) locateRoutes(request *wire.LocateRequest) *wire.LocateResponse {
 	routeLimit := maxLocateRouteCount
 	if request.RouteLimit != 0 {
 		routeLimit = min(routeLimit, int(request.RouteLimit))
@@ -38,7 +38,7 @@ func (d *Directory) locateRoutes(request *wire.LocateRequest) *wire.LocateRespon
 	d.routes.Ascend(request.FirstGroup, func(route *wire.Route) bool {
 		response.Routes = append(response.Routes, route)
 		for _, replica := range route.Range.Replicas {
-			if entry, isKnown := d.members[replica.NodeId]; isKnown && !isListed[replica.NodeId] {
+			if entry, isKnown := d.nodes[replica.NodeId]; isKnown && !isListed[replica.NodeId] {
 				isListed[replica.NodeId] = true
 				response.Addresses = append(response.Addresses, &wire.NodeAddress{NodeId: replica.NodeId, Address: entry.record.Address, Pressure: entry.record.Pressure})
 			}

@@ -40,21 +40,21 @@ type cachedSpace struct {
 }
 
 // listStorageNodes returns the live nodes and the unreachable ones, without those that are decommissioned.
-func (d *Directory) listStorageNodes() (nodes, returningNodes []*wire.NodeRecord) {
-	for _, member := range d.ListMembers() {
+func (d *Cache) listStorageNodes() (nodes, returningNodes []*wire.NodeRecord) {
+	for _, node := range d.ListNodes() {
 		switch {
-		case member.GetMode() == wire.NodeMode_DECOMMISSIONED:
-		case member.Liveness == Live:
-			nodes = append(nodes, member.Record)
-		case member.Liveness == Unreachable && member.Record.CapacityBytes > 0:
-			returningNodes = append(returningNodes, member.Record)
+		case node.GetMode() == wire.NodeMode_DECOMMISSIONED:
+		case node.Liveness == Live:
+			nodes = append(nodes, node.Record)
+		case node.Liveness == Unreachable && node.Record.CapacityBytes > 0:
+			returningNodes = append(returningNodes, node.Record)
 		}
 	}
 	return nodes, returningNodes
 }
 
 // ComputeShortage returns the disk space that the cluster would lack without the node nodeID.
-func (d *Directory) ComputeShortage(nodeID uint64) uint64 {
+func (d *Cache) ComputeShortage(nodeID uint64) uint64 {
 	nodes, returningNodes := d.listStorageNodes()
 	remainingNodes := slices.DeleteFunc(append(nodes, returningNodes...), func(record *wire.NodeRecord) bool { return record.NodeId == nodeID })
 	return capacity.ComputeShortage(d.listHolders(), remainingNodes, d.config.Code)
@@ -62,7 +62,7 @@ func (d *Directory) ComputeShortage(nodeID uint64) uint64 {
 
 // GetSpace returns the space of the live nodes that are not decommissioned, which the caller must not modify.
 // It counts the capacity and the available bytes of a shared filesystem once.
-func (d *Directory) GetSpace() *wire.SpaceResponse {
+func (d *Cache) GetSpace() *wire.SpaceResponse {
 	nodes, returningNodes := d.listStorageNodes()
 	holders := d.listHolders()
 	if last := d.lastSpace.Load(); last != nil && slices.Equal(last.nodes, nodes) && slices.Equal(last.returningNodes, returningNodes) && slices.Equal(last.holders, holders) {
@@ -75,7 +75,7 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 
 // CanCopyChunks reports whether a stripe of coded chunks may now be rewritten into the replicated group.
 // Its fragments are freed only later, so the nodes of group can lack the space although all copies fit.
-func (d *Directory) CanCopyChunks(ctx context.Context, group uint64) bool {
+func (d *Cache) CanCopyChunks(ctx context.Context, group uint64) bool {
 	return !d.GetSpace().LacksSpaceForCopies && !slices.ContainsFunc(d.FindRoute(group).GetRange().GetReplicas(), func(replica *wire.ReplicaDescriptor) bool {
 		usage, _ := d.FindReportedUsage(replica.NodeId)
 		marginBytes := capacity.GetCopyMarginBytes(usage.CapacityBytes)
@@ -86,39 +86,39 @@ func (d *Directory) CanCopyChunks(ctx context.Context, group uint64) bool {
 }
 
 // FindReportedUsage returns the space of the node nodeID, if that is live and has reported any.
-func (d *Directory) FindReportedUsage(nodeID uint64) (usage payload.Usage, isKnown bool) {
-	member, isKnown := d.FindMember(nodeID)
-	if !isKnown || member.Liveness != Live || member.Record.CapacityBytes == 0 {
+func (d *Cache) FindReportedUsage(nodeID uint64) (usage payload.Usage, isKnown bool) {
+	node, isKnown := d.FindNode(nodeID)
+	if !isKnown || node.Liveness != Live || node.Record.CapacityBytes == 0 {
 		return usage, false
 	}
-	return getUsage(member.Record), true
+	return getUsage(node.Record), true
 }
 
 // FindUsage is FindReportedUsage, but if the record shows at most
 // requiredBytes for rows, it asks the node: the record may predate a deletion that the caller's client has
 // already seen. Without an answer, the record stands.
-func (d *Directory) FindUsage(ctx context.Context, nodeID, requiredBytes uint64) (usage payload.Usage, isKnown bool) {
+func (d *Cache) FindUsage(ctx context.Context, nodeID, requiredBytes uint64) (usage payload.Usage, isKnown bool) {
 	if usage, isKnown = d.FindReportedUsage(nodeID); !isKnown || usage.GetRowBytes() > requiredBytes {
 		return usage, isKnown
 	}
-	member, _ := d.FindMember(nodeID)
+	node, _ := d.FindNode(nodeID)
 	ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
 	defer cancel()
 	current := &wire.NodeRecord{}
-	if _, err := d.config.Client.Call(ctx, member.Record.GetAddress(), methodGetUsage, &wire.SpaceRequest{}, current, nil); err == nil && current.NodeId == nodeID {
+	if _, err := d.config.Client.Call(ctx, node.Record.GetAddress(), methodGetUsage, &wire.SpaceRequest{}, current, nil); err == nil && current.NodeId == nodeID {
 		usage = getUsage(current)
 	}
 	return usage, true
 }
 
 // handleGetUsage returns a record that has only the node ID and the current space counters.
-func (d *Directory) handleGetUsage(context.Context, *wire.SpaceRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (d *Cache) handleGetUsage(context.Context, *wire.SpaceRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	record := &wire.NodeRecord{NodeId: d.nodeID}
 	setUsage(record, d.config.GetUsage())
 	return record, nil, nil
 }
 
-func (d *Directory) runUsageReports(ctx context.Context) {
+func (d *Cache) runUsageReports(ctx context.Context) {
 	for clock.Sleep(ctx, usageInterval) {
 		d.soleHolderIDs.Store(new(d.findSoleHolders()))
 		usage := d.config.GetUsage()
@@ -126,10 +126,10 @@ func (d *Directory) runUsageReports(ctx context.Context) {
 	}
 }
 
-func (d *Directory) publishUsage(usage payload.Usage, replicas replicaBytes) {
+func (d *Cache) publishUsage(usage payload.Usage, replicas replicaBytes) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	self := d.members[d.nodeID].record
+	self := d.nodes[d.nodeID].record
 	hasAvailableChange := func(divisor uint64) bool {
 		return getDistance(self.AvailableBytes, usage.AvailableBytes) > usage.AvailableBytes/divisor ||
 			getDistance(self.EngineAvailableBytes, usage.EngineAvailableBytes) > usage.EngineAvailableBytes/divisor
@@ -137,7 +137,7 @@ func (d *Directory) publishUsage(usage payload.Usage, replicas replicaBytes) {
 	usedChange := max(getDistance(self.UsedBytes, usage.UsedBytes), getDistance(self.CodedBytes, replicas.codedBytes), getDistance(self.RetiredBytes, usage.RetiredBytes),
 		getDistance(self.LostCodedBytes, replicas.lostCodedBytes), getDistance(self.LostReplicatedBytes, replicas.lostReplicatedBytes))
 	hasChanged := usedChange >= usageThresholdBytes || hasAvailableChange(availableThresholdDivisor)
-	isDue := time.Since(d.members[d.nodeID].changeTime) > usageInterval*time.Duration(len(d.members)/nodesPerUsageInterval)
+	isDue := time.Since(d.nodes[d.nodeID].changeTime) > usageInterval*time.Duration(len(d.nodes)/nodesPerUsageInterval)
 	if hasChanged && isDue || hasAvailableChange(urgentThresholdDivisor) || self.IsExhausted != usage.IsExhausted {
 		self = self.CloneVT()
 		self.Version++

@@ -19,10 +19,10 @@ const (
 )
 
 // listRing returns the records of the other nodes in ring order, beginning with the successor of this one.
-func (d *Directory) listRing() []*wire.NodeRecord {
+func (d *Cache) listRing() []*wire.NodeRecord {
 	d.mutex.RLock()
-	ring := make([]*wire.NodeRecord, 0, len(d.members))
-	for nodeID, entry := range d.members {
+	ring := make([]*wire.NodeRecord, 0, len(d.nodes))
+	for nodeID, entry := range d.nodes {
 		if nodeID != d.nodeID {
 			ring = append(ring, entry.record)
 		}
@@ -53,7 +53,7 @@ func hashPair(first, second uint64) uint64 {
 }
 
 // runPartners keeps one goroutine running for each current partner.
-func (d *Directory) runPartners(ctx context.Context) {
+func (d *Cache) runPartners(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	// A link outlives its goroutine, so that a partner that returns resumes from its cursors.
@@ -95,7 +95,7 @@ func (d *Directory) runPartners(ctx context.Context) {
 
 // runProbes contacts nodes that are not partners. An answer carries a fresh record, which makes that node eligible as a partner again.
 // The probes overlap, or silent addresses would delay the contact with an outdated or a restored node.
-func (d *Directory) runProbes(ctx context.Context) {
+func (d *Cache) runProbes(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for firstIndex := 0; ; firstIndex += maxProbeCount {
@@ -112,7 +112,7 @@ func (d *Directory) runProbes(ctx context.Context) {
 
 // listProbeTargets returns the suspected nodes that precede the ring successor,
 // and the seed addresses, as records without an ID. It omits addresses at which a known node answers.
-func (d *Directory) listProbeTargets() []*wire.NodeRecord {
+func (d *Cache) listProbeTargets() []*wire.NodeRecord {
 	targets := d.listRing()
 	if index := slices.IndexFunc(targets, func(record *wire.NodeRecord) bool { return !record.IsSuspected }); index >= 0 {
 		targets = targets[:index]

@@ -28,8 +28,8 @@ type Counters interface {
 	ObservePeerCounter(nodeID uint64, counter *wire.WriteCounter)
 }
 
-// Member is what the handshake needs of a node that runs in a cluster.
-type Member struct {
+// RunningNode is what the handshake needs of a node that runs in a cluster.
+type RunningNode struct {
 	Counters       Counters
 	ResolveAddress func(nodeID uint64) (address string, isKnown bool)
 }
@@ -47,13 +47,13 @@ type Greeter struct {
 	Store *Store
 	// Self has the node ID and the advertised address.
 	Self *wire.NodeRecord
-	// FindMember returns nil on an empty or a fenced node. It waits while the member starts.
-	FindMember func() *Member
+	// FindNode returns nil on an empty or a fenced node. It waits while the member starts.
+	FindRunningNode func() *RunningNode
 	// OnProof must stop the node's replicas and lead to Store.Fence. It must not block.
 	OnProof func(error)
 }
 
-func (g *Greeter) buildGreeting(member *Member) *wire.Greeting {
+func (g *Greeter) buildGreeting(member *RunningNode) *wire.Greeting {
 	greeting := &wire.Greeting{ClusterId: g.Store.GetClusterID()}
 	if member != nil {
 		greeting.NodeId, greeting.Address = g.Self.NodeId, g.Self.Address
@@ -64,7 +64,7 @@ func (g *Greeter) buildGreeting(member *Member) *wire.Greeting {
 
 // GreetServer implements rpc.ClientConfig.Greet.
 func (g *Greeter) GreetServer(exchange rpc.Exchange) error {
-	member := g.FindMember()
+	member := g.FindRunningNode()
 	greeting := g.buildGreeting(member)
 	answer, err := exchange(greeting)
 	switch originalID := answer.GetOriginalClusterId(); {
@@ -97,7 +97,7 @@ func (g *Greeter) GreetServer(exchange rpc.Exchange) error {
 
 // AnswerGreeting implements rpc.ServerConfig.AnswerGreeting.
 func (g *Greeter) AnswerGreeting(greeting *wire.Greeting) *wire.Greeting {
-	member := g.FindMember()
+	member := g.FindRunningNode()
 	answer := g.buildGreeting(member)
 	answer.OriginalClusterId = GetOriginalClusterID(g.Store.GetRecord().Manifest)
 	answer.IsActive = member != nil && g.Store.IsAdoptable()
@@ -131,12 +131,12 @@ func (g *Greeter) isSuperseded(clusterID uint64) bool {
 		fence.GetKind() == wire.Fence_SUPERSEDED && fence.ClusterId == clusterID
 }
 
-func (m *Member) knowsNode(nodeID uint64) bool {
+func (m *RunningNode) knowsNode(nodeID uint64) bool {
 	_, hasAddress := m.ResolveAddress(nodeID)
 	return hasAddress || m.Counters.GetPeerCounter(nodeID) != nil
 }
 
-func (m *Member) describeReceiver(greeting *wire.Greeting, receiverID uint64) {
+func (m *RunningNode) describeReceiver(greeting *wire.Greeting, receiverID uint64) {
 	greeting.ReceiverCounter = m.Counters.GetPeerCounter(receiverID)
 	greeting.ReceiverAddress, _ = m.ResolveAddress(receiverID)
 }
@@ -144,7 +144,7 @@ func (m *Member) describeReceiver(greeting *wire.Greeting, receiverID uint64) {
 var errLaterPeer = errors.New("the store of the peer is later than the backup from which this cluster serves")
 
 // checkEvidence returns an error if peer holds a counter that this disk never had.
-func (g *Greeter) checkEvidence(member *Member, peer *wire.Greeting) error {
+func (g *Greeter) checkEvidence(member *RunningNode, peer *wire.Greeting) error {
 	proof := member.Counters.CheckOwnCounter(peer.NodeId, peer.ReceiverCounter)
 	switch {
 	case proof != nil && peer.IsRestoring && g.Store.IsAdoptable():
@@ -162,7 +162,7 @@ func (g *Greeter) checkEvidence(member *Member, peer *wire.Greeting) error {
 }
 
 // mayBelongToCopy reports whether peer may be part of a copy of the cluster at other addresses, which must not fence the original.
-func (g *Greeter) mayBelongToCopy(member *Member, peer *wire.Greeting) bool {
+func (g *Greeter) mayBelongToCopy(member *RunningNode, peer *wire.Greeting) bool {
 	if g.Self.Address != g.Store.GetRecord().Address {
 		return false // This node is not the original.
 	}

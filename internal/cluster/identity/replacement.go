@@ -18,7 +18,7 @@ func CheckMajorityRule(fence *wire.Fence, ranges []*wire.RangeDescriptor, report
 	for _, descriptor := range ranges {
 		// A copy of this node may be active elsewhere.
 		if !descriptor.HasNodeMajority(func(nodeID uint64) bool {
-			return nodeID != fence.NodeId && isActiveMember(reports[nodeID], fence.ClusterId)
+			return nodeID != fence.NodeId && isActiveNode(reports[nodeID], fence.ClusterId)
 		}) {
 			return fmt.Errorf("no majority of the voters that the store lists for range %016x is active", descriptor.RangeId)
 		}

@@ -49,7 +49,7 @@ func FetchReports(ctx context.Context, client *rpc.Client, addresses []string) m
 	return reports
 }
 
-// isActiveMember accepts nil.
-func isActiveMember(report *wire.StoreReport, clusterID uint64) bool {
+// isActiveNode accepts nil.
+func isActiveNode(report *wire.StoreReport, clusterID uint64) bool {
 	return report != nil && report.ClusterId == clusterID && report.State == Active
 }

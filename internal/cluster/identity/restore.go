@@ -90,12 +90,12 @@ func supersedeClusters(record *wire.NodeIdentity, clusterIDs ...uint64) {
 func CanAnnounceRestore(record *wire.NodeIdentity, reports map[uint64]*wire.StoreReport) bool {
 	clusterID, restore := record.Manifest.ClusterId, record.Restore
 	for _, report := range reports {
-		if isActiveMember(report, clusterID) && report.IsRestoreAnnounced {
+		if isActiveNode(report, clusterID) && report.IsRestoreAnnounced {
 			return true
 		}
 	}
 	return restore.GetSystemRange() != nil && restore.SystemRange.HasNodeMajority(func(nodeID uint64) bool {
-		return isActiveMember(reports[nodeID], clusterID) && slices.ContainsFunc(restore.Members, func(member *wire.NodeRecord) bool {
+		return isActiveNode(reports[nodeID], clusterID) && slices.ContainsFunc(restore.Members, func(member *wire.NodeRecord) bool {
 			return member.NodeId == nodeID && member.Address == reports[nodeID].Node.Address
 		})
 	})

@@ -15,7 +15,7 @@ import (
 // The directory cannot prove that, because an isolated node keeps its old routes.
 func (s *service) confirmAbsence(ctx context.Context, request *wire.NodeRequest) bool {
 	nodeIDs := map[uint64]bool{}
-	for _, member := range s.Directory.ListMembers() {
+	for _, member := range s.Directory.ListNodes() {
 		nodeIDs[member.Record.NodeId] = true
 	}
 	delete(nodeIDs, request.NodeId)

@@ -20,7 +20,7 @@ const (
 )
 
 func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	subject, err := s.findMember(request.NodeId)
+	subject, err := s.findNode(request.NodeId)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -44,7 +44,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	assessment.ServingNodeCount = s.countServingNodes(reportContext, request, peerIDs, reports)
 	assessment.BlockingSnapshotCount = s.countBlockingSnapshots(ctx, request.NodeId)
 	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
-	for _, member := range s.Directory.ListMembers() {
+	for _, member := range s.Directory.ListNodes() {
 		record := member.Record
 		if member.Liveness == gossip.Live && record.Address == subject.Record.Address && record.NodeId != request.NodeId && assessment.StartId == 0 {
 			assessment.Successor = record
@@ -113,7 +113,7 @@ func (s *service) countServingNodes(ctx context.Context, request *wire.NodeReque
 		return count
 	}
 	servingCount, unqueriedIDs := countServing(reports), map[uint64]bool{}
-	for _, member := range s.Directory.ListMembers() {
+	for _, member := range s.Directory.ListNodes() {
 		if nodeID := member.Record.NodeId; !peerIDs[nodeID] {
 			unqueriedIDs[nodeID] = true
 		}
@@ -129,7 +129,7 @@ func (s *service) fetchReports(ctx context.Context, method rpc.Method, request *
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	responses := concurrent.Map(slices.Collect(maps.Keys(peerIDs)), concurrent.Unlimited, func(nodeID uint64) *wire.PeerReport {
-		member, isKnown := s.Directory.FindMember(nodeID)
+		member, isKnown := s.Directory.FindNode(nodeID)
 		if !isKnown || member.Liveness == gossip.Lost { // Gossip lags behind the return of a node.
 			return nil
 		}

@@ -119,7 +119,7 @@ func TestSpaceFollowsGrowthToNineNodesAndShrinkageToFour(t *testing.T) {
 			}
 			f.WaitUntil("the coded space has its ranges, on all nodes", func() bool {
 				time.Sleep(time.Second)
-				return f.countCodedRanges() == 6 && !slices.ContainsFunc(f.GetStatus().Nodes, func(m monitor.MemberStatus) bool { return m.ReplicaCount < 3 })
+				return f.countCodedRanges() == 6 && !slices.ContainsFunc(f.GetStatus().Nodes, func(m monitor.NodeStatus) bool { return m.ReplicaCount < 3 })
 			})
 		})
 		f.waitForExpansion(files, 1.5)

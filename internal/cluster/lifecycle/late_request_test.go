@@ -23,6 +23,6 @@ func TestLateDrainRequestDoesNotUndoAResume(t *testing.T) {
 		f.Network.SetMessageFaults(memnet.MessageFaults{})
 		require.NoError(t, f.prepareOperation((*lifecycle.Operator).Resume, 1)())
 		time.Sleep(delay)
-		require.Equal(t, wire.NodeMode_SERVING, f.GetNode(1).GetDirectory().GetOwnMode())
+		require.Equal(t, wire.NodeMode_SERVING, f.GetNode(1).GetGossipCache().GetOwnMode())
 	})
 }

@@ -175,7 +175,7 @@ func TestRecoveryOnACopiedSurvivorNamesTheFlagThatItNeeds(t *testing.T) {
 		operator, plan, err := f.planRecovery(1, 2)
 		require.NoError(t, err)
 		require.ErrorContains(t, operator.Recover(t.Context(), plan), "--trust-copied-directory")
-		for _, member := range f.GetNode(0).GetDirectory().ListMembers() {
+		for _, member := range f.GetNode(0).GetGossipCache().ListNodes() {
 			require.False(t, gossip.IsDeclaredLost(member.Record), "the refused recovery has declared a node lost")
 		}
 

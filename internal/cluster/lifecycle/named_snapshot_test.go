@@ -127,14 +127,14 @@ func TestSnapshotsAndShrinkingBelowSixNodesExcludeEachOther(t *testing.T) {
 		err = f.decommission(5)
 		require.ErrorIs(t, err, lifecycle.ErrRefused)
 		require.ErrorContains(t, err, "the chunks of 1 snapshot cannot be rewritten")
-		require.Equal(t, wire.NodeMode_SERVING, f.GetNode(5).GetDirectory().GetOwnMode())
+		require.Equal(t, wire.NodeMode_SERVING, f.GetNode(5).GetGossipCache().GetOwnMode())
 
 		require.NoError(t, catalog.Delete(t.Context(), "snapshot"))
 		decommission, finished := f.prepareOperation((*lifecycle.Operator).Decommission, 5), make(chan error)
 		go func() { finished <- decommission() }()
 		for index := range f.CountNodes() {
 			f.WaitUntil("the node knows of the decommission", func() bool {
-				member, _ := f.GetNode(index).GetDirectory().FindMember(f.GetNode(5).GetID())
+				member, _ := f.GetNode(index).GetGossipCache().FindNode(f.GetNode(5).GetID())
 				return member.GetMode() == wire.NodeMode_DECOMMISSIONED
 			})
 		}

@@ -119,7 +119,7 @@ func TestRollingRestartDelaysNoCall(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			f.RestartNode(index)
 			require.NoError(t, <-result)
-			assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(index).GetDirectory().GetOwnMode())
+			assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(index).GetGossipCache().GetOwnMode())
 		}
 		stopAndVerify()
 	})
@@ -171,7 +171,7 @@ func TestDrainThatWouldCostAMajorityIsRefused(t *testing.T) {
 		drain := f.prepareOperation((*lifecycle.Operator).Drain, 1)
 		f.IsolateNode(2)
 		require.ErrorIs(t, drain(), lifecycle.ErrRefused)
-		assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(1).GetDirectory().GetOwnMode())
+		assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(1).GetGossipCache().GetOwnMode())
 		assert.ErrorContains(t, f.drain(2), "does not answer")
 	})
 }
@@ -187,7 +187,7 @@ func TestConcurrentDrainsLeaveAMajority(t *testing.T) {
 		tasks.Wait()
 		require.ErrorIs(t, errors.Join(errs...), lifecycle.ErrRefused)
 		for index, err := range errs {
-			assert.Equal(t, err == nil, f.GetNode(index).GetDirectory().GetOwnMode() == wire.NodeMode_DRAINED)
+			assert.Equal(t, err == nil, f.GetNode(index).GetGossipCache().GetOwnMode() == wire.NodeMode_DRAINED)
 		}
 	})
 }
@@ -261,7 +261,7 @@ func TestDecommissionDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing.T) {
 		require.NoError(t, decommission())
 		addresses, subject := f.ListAddresses(), f.GetNode(3)
 		f.Network.Partition(addresses[:1], addresses[1:])
-		subject.GetDirectory().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
+		subject.GetGossipCache().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
 		f.WaitUntil("the node has replicas again", func() bool { replicaCount, _ := f.countReplicas(3); return replicaCount > 0 })
 		assert.ErrorContains(t, decommission(), "refused: 2 serving nodes would remain")
 	})
@@ -273,10 +273,10 @@ func TestDecommissionOfADownNodeDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing
 		require.NoError(t, decommission())
 		addresses, subject := f.ListAddresses(), f.GetNode(6)
 		isMember := func(nodeID uint64) bool {
-			return slices.ContainsFunc(f.GetNode(1).GetDirectory().ListRoutes(), func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
+			return slices.ContainsFunc(f.GetNode(1).GetGossipCache().ListRoutes(), func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
 		}
 		f.Network.Partition(addresses[:1], addresses[1:])
-		subject.GetDirectory().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
+		subject.GetGossipCache().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
 		f.WaitUntil("the node has replaced the isolated one", func() bool { return isMember(subject.GetID()) && !isMember(f.GetNode(0).GetID()) })
 		f.CrashNode(6)
 		require.NoError(t, decommission())
@@ -303,7 +303,7 @@ func TestConcurrentDecommissionsLeaveThreeServingNodes(t *testing.T) {
 		tasks.Wait()
 		require.ErrorIs(t, errors.Join(errs...), lifecycle.ErrRefused)
 		for index, err := range errs {
-			assert.Equal(t, err == nil, f.GetNode(index).GetDirectory().GetOwnMode() == wire.NodeMode_DECOMMISSIONED)
+			assert.Equal(t, err == nil, f.GetNode(index).GetGossipCache().GetOwnMode() == wire.NodeMode_DECOMMISSIONED)
 		}
 	})
 }

@@ -103,7 +103,7 @@ func TestMergeKeepsHoldsAndOutcomesForAClientWithTheFormerRoutes(t *testing.T) {
 		require.NoError(t, err)
 		for _, group := range []uint64{testGroup, mergeBoundary} {
 			f.putKey(client, group, "latest")
-			for expected, snapshot := range map[string]*kvclient.Snapshot{"held": earlier, "later": later} {
+			for expected, snapshot := range map[string]*kvclient.ReadSnapshot{"held": earlier, "later": later} {
 				results, err := snapshot.Read(t.Context(), kvclient.ReadKey(group, []byte("key")))
 				require.NoError(t, err)
 				require.Equal(t, expected, string(results[0].Value.Data))

@@ -83,7 +83,7 @@ func (o *Operator) PlanRecovery(ctx context.Context, lostNames []string) (*Recov
 	if plan.Steps, err = planSteps(replicas, s.routes, survivorIDs); err != nil || len(plan.Steps) == 0 {
 		return plan, err
 	}
-	return plan, s.checkSilentNodes(plan.LostNodes, replicas)
+	return plan, s.checkUnresponsiveNodes(plan.LostNodes, replicas)
 }
 
 // Recover declares the nodes of plan lost, and performs its steps. After a failure, plan again.
@@ -165,7 +165,7 @@ func (s *replicaInventory) isAnswering(node *wire.NodeRecord) bool {
 		}
 		// The peer's own record counts, because the node may have moved to another address.
 		for _, record := range inventory.Nodes {
-			member := gossip.Member{Record: record, Liveness: gossip.Live}
+			member := gossip.Node{Record: record, Liveness: gossip.Live}
 			if record.NodeId == node.NodeId && member.ApplyResponder(s.responderIDs[record.Address]) == gossip.Live {
 				return true
 			}
@@ -200,14 +200,14 @@ func newAnsweringError(node *wire.NodeRecord) error {
 	return fmt.Errorf("%w: node %016x at %s answers, or did a few seconds ago, so it is not lost", ErrRefused, node.NodeId, node.Address)
 }
 
-// checkSilentNodes refuses a recovery that a node outside lostNodes could make unnecessary, or improve.
-func (s *replicaInventory) checkSilentNodes(lostNodes []*wire.NodeRecord, replicas []*wire.ReplicaPosition) error {
+// checkUnresponsiveNodes refuses a recovery that a node outside lostNodes could make unnecessary, or improve.
+func (s *replicaInventory) checkUnresponsiveNodes(lostNodes []*wire.NodeRecord, replicas []*wire.ReplicaPosition) error {
 	var addresses []string
 	for _, node := range s.listNodes() {
 		if s.inventories[node.NodeId] != nil || slices.Contains(lostNodes, node) || gossip.IsDeclaredLost(node) {
 			continue
 		}
-		if (gossip.Member{Record: node}).IsRetained() ||
+		if (gossip.Node{Record: node}).IsRetained() ||
 			slices.ContainsFunc(s.routes, func(route *wire.RangeDescriptor) bool { return route.FindReplica(node.NodeId) != nil }) ||
 			slices.ContainsFunc(replicas, func(replica *wire.ReplicaPosition) bool { return replica.Range.FindReplica(node.NodeId) != nil }) {
 			addresses = append(addresses, node.Address)

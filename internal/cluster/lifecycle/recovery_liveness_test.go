@@ -36,7 +36,7 @@ func TestRecoveryAcceptsReplacedNodesAsSoonAsTheStatusCallsThemLost(t *testing.T
 		operator, plan, err := f.planRecovery(1, 2)
 		require.NoError(t, err)
 		require.Len(t, plan.LostNodes, 2)
-		member, _ := f.GetNode(0).GetDirectory().FindMember(formerID)
+		member, _ := f.GetNode(0).GetGossipCache().FindNode(formerID)
 		require.Equal(t, gossip.Live, member.Liveness, "the survivor's gossip has yet to learn of the replacement")
 		require.NoError(t, operator.Recover(t.Context(), plan))
 	})
@@ -49,7 +49,7 @@ func TestStartingNodeDoesNotReportLongFailedPeersAsAnswering(t *testing.T) {
 		f.CrashNode(2)
 		f.RestartNode(2)
 		f.WaitUntil("node 2 has received gossip", func() bool {
-			member, _ := f.GetNode(2).GetDirectory().FindMember(f.GetNode(0).GetID())
+			member, _ := f.GetNode(2).GetGossipCache().FindNode(f.GetNode(0).GetID())
 			return member.Liveness == gossip.Live
 		})
 		_, _, err := f.planRecovery(3, 4)

@@ -78,7 +78,7 @@ func (s *service) fetchPage(ctx context.Context, cursor *rowCursor) error {
 	if len(cursor.page.Keys) > 0 || len(cursor.page.NextKey) == 0 {
 		return nil
 	}
-	member, err := s.findMember(cursor.replica.NodeId)
+	member, err := s.findNode(cursor.replica.NodeId)
 	if err != nil {
 		return err
 	}

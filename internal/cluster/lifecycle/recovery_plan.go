@@ -83,7 +83,7 @@ func (l intervalList) markIncomplete(replicas []*wire.ReplicaPosition) {
 }
 
 // selectLatestRows makes the replica with the latest rows the source of each incomplete interval
-// of metadata, even if it lacks some. It takes those from the others. Chunks are salvaged instead.
+// of metadata, even if it lacks some. It takes those from the others. The keys of chunks are rebuilt from the stored parts instead.
 func (l intervalList) selectLatestRows(replicas []*wire.ReplicaPosition) {
 	for _, replica := range replicas {
 		covered := l.findWithin(replica.Range)
@@ -169,7 +169,7 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 		if len(step.Ranges) > 0 {
 			sourceSteps = append(sourceSteps, step)
 		} else {
-			step.SalvagesKeys = replica.LacksRows && wire.GetSpace(replica.Range.FirstGroup).HoldsPayloads() &&
+			step.RebuildsKeys = replica.LacksRows && wire.GetSpace(replica.Range.FirstGroup).HoldsPayloads() &&
 				!slices.ContainsFunc(covered, func(i interval) bool { return !isSuperseded(i) })
 			otherSteps = append(otherSteps, step)
 		}

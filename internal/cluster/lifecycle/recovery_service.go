@@ -26,7 +26,7 @@ func (s *service) handleGetInventory(_ context.Context, request *wire.InventoryR
 	for _, replica := range s.Host.ListReplicas() {
 		inventory.Replicas = append(inventory.Replicas, s.describeReplica(replica))
 	}
-	for _, member := range s.Directory.ListMembers() {
+	for _, member := range s.Directory.ListNodes() {
 		inventory.Nodes = append(inventory.Nodes, member.Record)
 		if member.Liveness == gossip.Live {
 			inventory.LiveNodeIds = append(inventory.LiveNodeIds, member.Record.NodeId)
@@ -57,7 +57,7 @@ func (s *service) describeReplica(replica *replication.Replica) *wire.ReplicaPos
 
 func (s *service) handleDeclareLost(ctx context.Context, request *wire.DeclareLostRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	for _, nodeID := range request.NodeIds {
-		if member, isKnown := s.Directory.FindMember(nodeID); isKnown && s.isAnswering(ctx, member) {
+		if member, isKnown := s.Directory.FindNode(nodeID); isKnown && s.isAnswering(ctx, member) {
 			return nil, nil, newAnsweringError(member.Record)
 		}
 	}
@@ -66,7 +66,7 @@ func (s *service) handleDeclareLost(ctx context.Context, request *wire.DeclareLo
 }
 
 // isAnswering repeats the planner's check on this node's own gossip, which may be newer.
-func (s *service) isAnswering(ctx context.Context, member gossip.Member) bool {
+func (s *service) isAnswering(ctx context.Context, member gossip.Node) bool {
 	if member.Liveness != gossip.Live {
 		return false
 	}
@@ -84,8 +84,8 @@ func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ 
 	if !s.isDiskConfirmed() {
 		return nil, nil, newUnconfirmedDiskError(s.NodeID)
 	}
-	if step.SalvagesKeys && step.Source != nil {
-		if err := s.SalvageKeys(ctx, step.Source); err != nil {
+	if step.RebuildsKeys && step.Source != nil {
+		if err := s.RebuildKeys(ctx, step.Source); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -136,7 +136,7 @@ func (s *service) checkStep(step *wire.RecoveryStep) error {
 		return fmt.Errorf("the step for node %016x reached node %016x", step.NodeId, s.NodeID)
 	}
 	mayReturn := func(nodeID uint64) bool {
-		member, isKnown := s.Directory.FindMember(nodeID)
+		member, isKnown := s.Directory.FindNode(nodeID)
 		return isKnown && !gossip.IsDeclaredLost(member.Record)
 	}
 	for _, route := range s.Directory.ListRoutes() {

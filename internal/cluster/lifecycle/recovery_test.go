@@ -92,7 +92,7 @@ func (f *fixture) getDescriptor(index int) *wire.RangeDescriptor {
 	return f.GetStore(index).GetHost().FindReplica(testGroup).GetDescriptor()
 }
 
-func TestRecoveryIsRefusedUnlessExactlyTheSilentNodesAreNamed(t *testing.T) {
+func TestRecoveryIsRefusedUnlessExactlyTheUnresponsiveNodesAreNamed(t *testing.T) {
 	runWithConfig(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
 		_, _, err := f.planRecovery(1)
 		require.ErrorContains(t, err, "at node1 answers")
@@ -324,10 +324,10 @@ func (f *fixture) checkTotalLoss(lostGroup uint64) {
 	directories, random := []uint64{fs.RootInode}, rand.New(rand.NewPCG(1, 1))
 	var lastCounter uint64
 	for index := range 100 {
-		directory, err := fileSystem.MakeDirectory(ctx, superuser, directories[random.IntN(len(directories))], fmt.Sprint(index), 0o755)
+		gossipCache, err := fileSystem.MakeDirectory(ctx, superuser, directories[random.IntN(len(directories))], fmt.Sprint(index), 0o755)
 		require.NoError(t, err)
-		directories = append(directories, directory.Inode)
-		lastCounter = f.writeFile(fileSystem, directory.Inode, "file", 130<<10) & schema.MaxInodeCounter
+		directories = append(directories, gossipCache.Inode)
+		lastCounter = f.writeFile(fileSystem, gossipCache.Inode, "file", 130<<10) & schema.MaxInodeCounter
 	}
 	lostIndexes := f.ListReplicaNodes(lostGroup)
 	f.CrashNode(lostIndexes...)

@@ -17,10 +17,10 @@ const redundancyTimeout = 3 * time.Second
 
 // ConfirmRedundancy returns nil if each range with a replica on formerID, a node that has stopped for
 // good, has a leader and a majority of other voters that have every key and every byte.
-func ConfirmRedundancy(ctx context.Context, client *rpc.Client, directory *gossip.Directory, formerID uint64) error {
+func ConfirmRedundancy(ctx context.Context, client *rpc.Client, gossipCache *gossip.Cache, formerID uint64) error {
 	var descriptors []*wire.RangeDescriptor
 	var peerIDs []uint64
-	for _, route := range directory.ListRoutes() {
+	for _, route := range gossipCache.ListRoutes() {
 		if route.Range.FindReplica(formerID) != nil {
 			descriptors = append(descriptors, route.Range)
 			for _, member := range route.Range.Replicas {
@@ -34,7 +34,7 @@ func ConfirmRedundancy(ctx context.Context, client *rpc.Client, directory *gossi
 	reports, ledRanges := map[uint64]*wire.PeerReport{}, map[uint64]*wire.PeerReport_LedRange{}
 	for _, report := range concurrent.Map(slices.Compact(peerIDs), concurrent.Unlimited, func(peerID uint64) *wire.PeerReport {
 		report := &wire.PeerReport{}
-		address, _ := directory.ResolveAddress(peerID)
+		address, _ := gossipCache.ResolveAddress(peerID)
 		if _, err := client.Call(ctx, address, methodGetReport, &wire.NodeRequest{NodeId: formerID}, report, nil); err != nil {
 			return nil
 		}

@@ -22,7 +22,7 @@ import (
 func (f *fixture) startDecommission(index int) <-chan error {
 	decommission, result := f.prepareOperation((*lifecycle.Operator).Decommission, index), make(chan error, 1)
 	go func() { result <- decommission() }()
-	f.WaitUntil("the node is being decommissioned", func() bool { return f.GetNode(index).GetDirectory().GetOwnMode() == wire.NodeMode_DECOMMISSIONED })
+	f.WaitUntil("the node is being decommissioned", func() bool { return f.GetNode(index).GetGossipCache().GetOwnMode() == wire.NodeMode_DECOMMISSIONED })
 	return result
 }
 
@@ -44,12 +44,12 @@ func TestLaterDecommissionOfTheFormerIDIsNotInheritedAtARestart(t *testing.T) {
 		f.restartWithDestroyedManifest(2)
 		time.Sleep(time.Minute)
 		require.NotEqual(t, formerID, f.GetNode(2).GetID())
-		f.GetNode(0).GetDirectory().MergeMode(formerID, &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: gossip.ComputeModeVersion(0)})
+		f.GetNode(0).GetGossipCache().MergeMode(formerID, &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: gossip.ComputeModeVersion(0)})
 		time.Sleep(5 * time.Second)
 		f.CrashNode(2)
 		f.RestartNode(2)
 		time.Sleep(5 * time.Second)
-		assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(2).GetDirectory().GetOwnMode())
+		assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(2).GetGossipCache().GetOwnMode())
 	})
 }
 
@@ -59,7 +59,7 @@ func TestCanceledDecommissionInARetiredStoreIsNotInherited(t *testing.T) {
 		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{})}
 		formerID := f.GetNode(2).GetID()
 		setMode := func(value wire.NodeMode_Value) {
-			f.GetNode(0).GetDirectory().MergeMode(formerID, &wire.NodeMode{Value: value, Version: gossip.ComputeModeVersion(0)})
+			f.GetNode(0).GetGossipCache().MergeMode(formerID, &wire.NodeMode{Value: value, Version: gossip.ComputeModeVersion(0)})
 			time.Sleep(5 * time.Second)
 		}
 		setMode(wire.NodeMode_DECOMMISSIONED)
@@ -68,7 +68,7 @@ func TestCanceledDecommissionInARetiredStoreIsNotInherited(t *testing.T) {
 		f.restartWithDestroyedManifest(2)
 		time.Sleep(time.Minute)
 		require.NotEqual(t, formerID, f.GetNode(2).GetID())
-		assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(2).GetDirectory().GetOwnMode())
+		assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(2).GetGossipCache().GetOwnMode())
 	})
 }
 
@@ -81,7 +81,7 @@ func TestNodeThatGivesUpItsStoreStaysDecommissioned(t *testing.T) {
 		require.NoError(t, <-result)
 		time.Sleep(30 * time.Second)
 		require.NotEqual(t, formerID, f.GetNode(4).GetID())
-		assert.Equal(t, wire.NodeMode_DECOMMISSIONED, f.GetNode(4).GetDirectory().GetOwnMode())
+		assert.Equal(t, wire.NodeMode_DECOMMISSIONED, f.GetNode(4).GetGossipCache().GetOwnMode())
 		replicaCount, _ := f.countReplicas(4)
 		assert.Zero(t, replicaCount)
 	})

@@ -34,13 +34,13 @@ var (
 // ServiceConfig holds the dependencies of RegisterHandlers.
 type ServiceConfig struct {
 	NodeID    uint64
-	Directory *gossip.Directory
+	Directory *gossip.Cache
 	Host      *replication.Host
 	Engine    *engine.Engine
 	// HasBacklog reports whether the node has yet to backfill bytes of the range.
 	HasBacklog func(*wire.RangeDescriptor) bool
-	// SalvageKeys implements wire.RecoveryStep.SalvagesKeys.
-	SalvageKeys   func(context.Context, *wire.RangeDescriptor) error
+	// RebuildKeys implements wire.RecoveryStep.RebuildsKeys.
+	RebuildKeys   func(context.Context, *wire.RangeDescriptor) error
 	ListSnapshots func(context.Context) ([]*wire.NamedSnapshot, error)
 	Client        *rpc.Client
 	Logger        *slog.Logger
@@ -76,7 +76,7 @@ func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buff
 		}
 	}
 	response := &wire.ListNodesResponse{}
-	for _, member := range s.Directory.ListMembers() {
+	for _, member := range s.Directory.ListNodes() {
 		if !member.HasLeft() || hasReplica[member.Record.NodeId] {
 			response.Nodes = append(response.Nodes, member.Record)
 		} else if member.IsRetained() {
@@ -86,8 +86,8 @@ func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buff
 	return response, nil, nil
 }
 
-func (s *service) findMember(nodeID uint64) (gossip.Member, error) {
-	member, isKnown := s.Directory.FindMember(nodeID)
+func (s *service) findNode(nodeID uint64) (gossip.Node, error) {
+	member, isKnown := s.Directory.FindNode(nodeID)
 	if !isKnown {
 		return member, fmt.Errorf("node %016x is unknown", nodeID)
 	}
@@ -95,7 +95,7 @@ func (s *service) findMember(nodeID uint64) (gossip.Member, error) {
 }
 
 func (s *service) handleSetMode(_ context.Context, request *wire.SetNodeModeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	member, err := s.findMember(request.NodeId)
+	member, err := s.findNode(request.NodeId)
 	if err != nil {
 		return nil, nil, err
 	}

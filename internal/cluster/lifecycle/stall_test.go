@@ -56,7 +56,7 @@ func TestDecommissionMovesReplicasOffANodeThatFills(t *testing.T) {
 		}
 		f.Network.SetLatency(5*time.Millisecond, 5*time.Millisecond)
 		f.WaitUntil("every node reports its chunks, and node 0 is full", func() bool {
-			return !slices.ContainsFunc(f.GetNode(0).GetDirectory().ListMembers(), func(member gossip.Member) bool {
+			return !slices.ContainsFunc(f.GetNode(0).GetGossipCache().ListNodes(), func(member gossip.Node) bool {
 				return member.Record.UsedBytes < 1<<20 || node.ID(member.Record.NodeId) == nodeID && member.Record.AvailableBytes > 8<<20
 			})
 		})

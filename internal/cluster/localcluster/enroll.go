@@ -20,7 +20,7 @@ import (
 const tokenLifetime = 10 * time.Minute
 
 // getMachine describes the member as if it had a machine of its own.
-func (m Member) getMachine() bootstrap.Machine {
+func (m Daemon) getMachine() bootstrap.Machine {
 	machine := bootstrap.Machine{ConfigDirectory: m.cluster.getPath("config", m.String()), Name: m.String()}
 	if m.kind == KindNode {
 		machine.DataDirectory, machine.ListenAddress = m.getDirectory(), m.cluster.state.NodeAddresses[m.index]
@@ -28,9 +28,9 @@ func (m Member) getMachine() bootstrap.Machine {
 	return machine
 }
 
-func listMachines(members []Member) (machines []bootstrap.Machine) {
-	for _, member := range members {
-		machines = append(machines, member.getMachine())
+func listMachines(daemons []Daemon) (machines []bootstrap.Machine) {
+	for _, daemon := range daemons {
+		machines = append(machines, daemon.getMachine())
 	}
 	return machines
 }
@@ -46,7 +46,7 @@ func isJoined(machine bootstrap.Machine) bool {
 	return err == nil && (credential.GetAuthority().Key != nil || time.Until(credential.GetIdentity().ExpiryTime) > 0)
 }
 
-func (c *Cluster) getFirstNode() bootstrap.Machine { return c.listMembers(KindNode)[0].getMachine() }
+func (c *Cluster) getFirstNode() bootstrap.Machine { return c.listDaemons(KindNode)[0].getMachine() }
 
 // initializeFirstNode does what 'nereid init' does, unless that is done.
 func (c *Cluster) initializeFirstNode() error {
@@ -60,7 +60,7 @@ func (c *Cluster) initializeFirstNode() error {
 // dialNodes connects to the nodes that have joined, with the credential of the first.
 func (c *Cluster) dialNodes(ctx context.Context) (*connection.Client, error) {
 	clientConfig := config.Client{CredentialPath: c.getFirstNode().GetCredentialPath()}
-	for _, machine := range listMachines(c.listMembers(KindNode)) {
+	for _, machine := range listMachines(c.listDaemons(KindNode)) {
 		if hasCredential(machine) {
 			clientConfig.Addresses = append(clientConfig.Addresses, machine.ListenAddress)
 		}

@@ -14,37 +14,37 @@ const faultTimeout = 30 * time.Second
 // Kill sends SIGKILL and waits for the process to exit. A dead member stays dead.
 // A killed mount stays in the mount table, so its callers get ENOTCONN and never
 // reach the directory below it.
-func (m Member) Kill(context.Context) error {
+func (m Daemon) Kill(context.Context) error {
 	return m.runWithProcess(func(p *process) error { return m.kill(p, 0) })
 }
 
 // Pause sends SIGSTOP and waits for the process to stop.
-func (m Member) Pause(ctx context.Context) error {
+func (m Daemon) Pause(ctx context.Context) error {
 	return m.runWithLiveProcess(func(p *process) error {
 		return m.signalAndWait(ctx, p, unix.SIGSTOP, func() bool { return false })
 	})
 }
 
 // Resume sends SIGCONT.
-func (m Member) Resume(context.Context) error {
+func (m Daemon) Resume(context.Context) error {
 	return m.runWithLiveProcess(func(p *process) error { return p.sendSignals(unix.SIGCONT) })
 }
 
 // Isolate makes the process silently drop all its traffic until Heal, or until it is restarted.
-func (m Member) Isolate(ctx context.Context) error {
+func (m Daemon) Isolate(ctx context.Context) error {
 	return m.runWithLiveProcess(func(p *process) error { return m.requestIsolation(ctx, p, true) })
 }
 
 // Heal ends the isolation of every member.
 func (c *Cluster) Heal(ctx context.Context) error {
-	return forEachMember(c.listMembers(KindNode, KindMount), func(m Member) error {
+	return forEachDaemon(c.listDaemons(KindNode, KindMount), func(m Daemon) error {
 		return m.runWithProcess(func(p *process) error { return m.requestIsolation(ctx, p, false) })
 	})
 }
 
-// restoreMembers resumes and heals every live member.
-func (c *Cluster) restoreMembers(ctx context.Context) error {
-	if err := forEachMember(c.listMembers(KindNode, KindMount), func(m Member) error {
+// restoreDaemons resumes and heals every live member.
+func (c *Cluster) restoreDaemons(ctx context.Context) error {
+	if err := forEachDaemon(c.listDaemons(KindNode, KindMount), func(m Daemon) error {
 		return m.runWithProcess(func(p *process) error { return p.sendSignals(unix.SIGCONT) })
 	}); err != nil {
 		return err
@@ -54,7 +54,7 @@ func (c *Cluster) restoreMembers(ctx context.Context) error {
 
 // requestIsolation returns when the process has applied the request. A paused
 // process applies it when it resumes.
-func (m Member) requestIsolation(ctx context.Context, p *process, isIsolated bool) error {
+func (m Daemon) requestIsolation(ctx context.Context, p *process, isIsolated bool) error {
 	control := controlFiles(m.getControlPath())
 	if err := control.writeState(requestedSuffix, isIsolated); err != nil {
 		return err
@@ -63,7 +63,7 @@ func (m Member) requestIsolation(ctx context.Context, p *process, isIsolated boo
 }
 
 // signalAndWait sends signal and waits until hasTakenEffect is true or p is no longer running.
-func (m Member) signalAndWait(ctx context.Context, p *process, signal unix.Signal, hasTakenEffect func() bool) error {
+func (m Daemon) signalAndWait(ctx context.Context, p *process, signal unix.Signal, hasTakenEffect func() bool) error {
 	if err := p.sendSignals(signal); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (m Member) signalAndWait(ctx context.Context, p *process, signal unix.Signa
 	return waitUntil(ctx, func() bool { return hasTakenEffect() || p.getState() != processRunning })
 }
 
-func (m Member) runWithLiveProcess(action func(*process) error) error {
+func (m Daemon) runWithLiveProcess(action func(*process) error) error {
 	return m.runWithProcess(func(p *process) error {
 		if !p.isAlive() {
 			return fmt.Errorf("%s is not running; its log is %s", m, m.getLogPath())

@@ -65,7 +65,7 @@ func hasSockets(address string) bool {
 	return errors.Is(err, unix.EADDRINUSE)
 }
 
-func (m Member) getArguments() []string {
+func (m Daemon) getArguments() []string {
 	state := &m.cluster.state
 	arguments := append(m.getIdentity(), "--"+ControlFlag, m.getControlPath())
 	if state.EnablesDebug {
@@ -90,7 +90,7 @@ func (m Member) getArguments() []string {
 }
 
 // prepareFiles creates the member's directories and clears its isolation state.
-func (m Member) prepareFiles() error {
+func (m Daemon) prepareFiles() error {
 	for _, directory := range []string{
 		m.getDirectory(), filepath.Dir(m.getPIDPath()), filepath.Dir(m.getLogPath()), filepath.Dir(m.getControlPath()),
 	} {
@@ -106,7 +106,7 @@ func (m Member) prepareFiles() error {
 // launch starts the member's process and waits until it is ready or ctx ends.
 // listener is nil for a mount. If the process exits, then or later, onExit
 // receives an error that quotes its log; onExit must end ctx.
-func (m Member) launch(ctx context.Context, listener *net.TCPListener, onExit func(error)) error {
+func (m Daemon) launch(ctx context.Context, listener *net.TCPListener, onExit func(error)) error {
 	if err := m.prepareFiles(); err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func (m Member) launch(ctx context.Context, listener *net.TCPListener, onExit fu
 	return os.WriteFile(m.getDebugPath(), []byte(debugAddress), 0o644)
 }
 
-func (m Member) spawn(readiness *os.File, listener *net.TCPListener, onExit func(error)) error {
+func (m Daemon) spawn(readiness *os.File, listener *net.TCPListener, onExit func(error)) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -180,7 +180,7 @@ func (m Member) spawn(readiness *os.File, listener *net.TCPListener, onExit func
 }
 
 // readLogTail returns the last lines that the member logged after offset.
-func (m Member) readLogTail(offset int64) string {
+func (m Daemon) readLogTail(offset int64) string {
 	log, err := os.Open(m.getLogPath())
 	if err != nil {
 		return err.Error()

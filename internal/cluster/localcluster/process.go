@@ -139,7 +139,7 @@ func (p *process) waitForExit(timeout time.Duration) bool {
 }
 
 // runWithProcess calls action with the process in the member's pid file.
-func (m Member) runWithProcess(action func(*process) error) error {
+func (m Daemon) runWithProcess(action func(*process) error) error {
 	p, err := openProcess(m.getPIDPath(), m.getIdentity())
 	if err != nil {
 		return err

@@ -94,18 +94,18 @@ func Start(ctx context.Context, directory string, startConfig StartConfig) (*Clu
 		return nil, err
 	}
 	return c, c.runLocked(ctx, func() error {
-		if err := c.restoreMembers(ctx); err != nil {
+		if err := c.restoreDaemons(ctx); err != nil {
 			return err
 		}
-		previous, previousMounts := c.state, c.listMembers(KindMount)
+		previous, previousMounts := c.state, c.listDaemons(KindMount)
 		startConfig.applyTo(&c.state)
 		if code := cmp.Or(c.state.ErasureCode, node.DefaultErasureCode); startConfig.ErasureCode != nil && cmp.Or(*startConfig.ErasureCode, code) != code {
 			return fmt.Errorf("the cluster in %s has the erasure code %s, which cannot be changed", c.directory, code)
 		}
-		if err := stopMembers(previousMounts[min(len(previousMounts), c.GetMountCount()):]); err != nil {
+		if err := stopDaemons(previousMounts[min(len(previousMounts), c.GetMountCount()):]); err != nil {
 			return err
 		}
-		if err := c.startMembers(ctx, c.listMembers(KindNode, KindMount), true); err != nil {
+		if err := c.startDaemons(ctx, c.listDaemons(KindNode, KindMount), true); err != nil {
 			c.state.NodeFlags, c.state.MountFlags = previous.NodeFlags, previous.MountFlags
 			return errors.Join(err, c.saveState())
 		}
@@ -115,8 +115,8 @@ func Start(ctx context.Context, directory string, startConfig StartConfig) (*Clu
 
 // Start starts the member from its disk, unless it is running. A mount is usable
 // on return. A node is listening: it cannot wait for peers, which may be down.
-func (m Member) Start(ctx context.Context) error {
-	return m.cluster.runLocked(ctx, func() error { return m.cluster.startMembers(ctx, []Member{m}, false) })
+func (m Daemon) Start(ctx context.Context) error {
+	return m.cluster.runLocked(ctx, func() error { return m.cluster.startDaemons(ctx, []Daemon{m}, false) })
 }
 
 // AddNode starts a node with the next index, which then joins the cluster.
@@ -127,25 +127,25 @@ func (c *Cluster) AddNode(ctx context.Context) error {
 		}
 		index := c.GetNodeCount()
 		c.state.NodeAddresses = append(c.state.NodeAddresses, "")
-		return c.startMembers(ctx, c.listMembers(KindNode)[index:], false)
+		return c.startDaemons(ctx, c.listDaemons(KindNode)[index:], false)
 	})
 }
 
-// startMembers starts those of members that are not alive, nodes first. If it
+// startDaemons starts those of members that are not alive, nodes first. If it
 // fails, it stops them again.
-func (c *Cluster) startMembers(ctx context.Context, members []Member, waitsForCluster bool) (err error) {
-	deadMembers := map[Kind][]Member{}
-	for _, member := range members {
-		if err := member.runWithProcess(func(p *process) error {
+func (c *Cluster) startDaemons(ctx context.Context, daemons []Daemon, waitsForCluster bool) (err error) {
+	deadDaemons := map[Kind][]Daemon{}
+	for _, daemon := range daemons {
+		if err := daemon.runWithProcess(func(p *process) error {
 			if !p.isAlive() {
-				deadMembers[member.kind] = append(deadMembers[member.kind], member)
+				deadDaemons[daemon.kind] = append(deadDaemons[daemon.kind], daemon)
 			}
 			return nil
 		}); err != nil {
 			return err
 		}
 	}
-	nodes, mounts := deadMembers[KindNode], deadMembers[KindMount]
+	nodes, mounts := deadDaemons[KindNode], deadDaemons[KindMount]
 	if err := endProcesses(slices.Concat(nodes, mounts)); err != nil {
 		return err
 	}
@@ -172,50 +172,50 @@ func (c *Cluster) startMembers(ctx context.Context, members []Member, waitsForCl
 	if err := c.joinMachines(ctx, certificate.RoleWorker, listMachines(mounts)...); err != nil {
 		return err
 	}
-	return launchMembers(ctx, mounts, nil, abort)
+	return launchDaemons(ctx, mounts, nil, abort)
 }
 
 // launchNodes assigns addresses to nodes, records them and launches the nodes.
-func (c *Cluster) launchNodes(ctx context.Context, nodes []Member, onExit func(error)) error {
+func (c *Cluster) launchNodes(ctx context.Context, nodes []Daemon, onExit func(error)) error {
 	listeners := map[int]*net.TCPListener{}
-	for _, member := range nodes {
-		listener, err := bindListener(c.state.NodeAddresses[member.index], func(address string) bool {
+	for _, daemon := range nodes {
+		listener, err := bindListener(c.state.NodeAddresses[daemon.index], func(address string) bool {
 			return slices.Contains(c.state.NodeAddresses, address)
 		})
 		if err != nil {
-			return fmt.Errorf("listen for %s: %w", member, err)
+			return fmt.Errorf("listen for %s: %w", daemon, err)
 		}
 		defer listener.Close()
-		listeners[member.index] = listener
-		c.state.NodeAddresses[member.index] = listener.Addr().String()
+		listeners[daemon.index] = listener
+		c.state.NodeAddresses[daemon.index] = listener.Addr().String()
 	}
 	if err := errors.Join(c.saveState(), c.saveClientConfig(), c.initializeFirstNode()); err != nil {
 		return err
 	}
 	// A new node can join only through one that runs.
-	nodesByCredential := map[bool][]Member{}
-	for _, member := range nodes {
-		isJoined := hasCredential(member.getMachine())
-		nodesByCredential[isJoined] = append(nodesByCredential[isJoined], member)
+	nodesByCredential := map[bool][]Daemon{}
+	for _, daemon := range nodes {
+		isJoined := hasCredential(daemon.getMachine())
+		nodesByCredential[isJoined] = append(nodesByCredential[isJoined], daemon)
 	}
-	if err := launchMembers(ctx, nodesByCredential[true], listeners, onExit); err != nil {
+	if err := launchDaemons(ctx, nodesByCredential[true], listeners, onExit); err != nil {
 		return err
 	}
 	if err := c.joinMachines(ctx, certificate.RoleNode, listMachines(nodesByCredential[false])...); err != nil {
 		return err
 	}
-	return launchMembers(ctx, nodesByCredential[false], listeners, onExit)
+	return launchDaemons(ctx, nodesByCredential[false], listeners, onExit)
 }
 
-func launchMembers(ctx context.Context, members []Member, listeners map[int]*net.TCPListener, onExit func(error)) error {
+func launchDaemons(ctx context.Context, daemons []Daemon, listeners map[int]*net.TCPListener, onExit func(error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(launchConcurrency)
-	for _, member := range members {
+	for _, daemon := range daemons {
 		if ctx.Err() != nil {
 			group.Go(ctx.Err)
 			break
 		}
-		group.Go(func() error { return member.launch(ctx, listeners[member.index], onExit) })
+		group.Go(func() error { return daemon.launch(ctx, listeners[daemon.index], onExit) })
 	}
 	return group.Wait()
 }

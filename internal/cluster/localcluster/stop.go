@@ -24,22 +24,22 @@ func (c *Cluster) Stop(ctx context.Context) error {
 	return c.runLocked(ctx, func() error {
 		// Mounts stop first, with the nodes reachable, so that they can close their sessions.
 		// A member that cannot be restored is stopped all the same.
-		_ = c.restoreMembers(ctx)
-		return errors.Join(stopMembers(c.listMembers(KindMount)), stopMembers(c.listMembers(KindNode)))
+		_ = c.restoreDaemons(ctx)
+		return errors.Join(stopDaemons(c.listDaemons(KindMount)), stopDaemons(c.listDaemons(KindNode)))
 	})
 }
 
-func stopMembers(members []Member) error {
-	return forEachMember(members, Member.stop)
+func stopDaemons(daemons []Daemon) error {
+	return forEachDaemon(daemons, Daemon.stop)
 }
 
 // stop ends the member's process, if any, and removes what that process left behind.
-func (m Member) stop() error { return errors.Join(m.endProcess(), m.unmount()) }
+func (m Daemon) stop() error { return errors.Join(m.endProcess(), m.unmount()) }
 
 // endProcesses leaves the stale mount of each dead member, which covers the local directory until a new mount replaces it.
-func endProcesses(members []Member) error { return forEachMember(members, Member.endProcess) }
+func endProcesses(daemons []Daemon) error { return forEachDaemon(daemons, Daemon.endProcess) }
 
-func (m Member) endProcess() error {
+func (m Daemon) endProcess() error {
 	return m.runWithProcess(func(p *process) error {
 		if err := p.sendSignals(unix.SIGTERM, unix.SIGCONT); err != nil {
 			return err
@@ -52,7 +52,7 @@ func (m Member) endProcess() error {
 }
 
 // kill sends SIGKILL unless p exits within delay, and waits for its exit.
-func (m Member) kill(p *process, delay time.Duration) error {
+func (m Daemon) kill(p *process, delay time.Duration) error {
 	if p.waitForExit(delay) {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (m Member) kill(p *process, delay time.Duration) error {
 }
 
 // unmount detaches the mount of a mount member, even if it is busy or stale.
-func (m Member) unmount() error {
+func (m Daemon) unmount() error {
 	if m.kind != KindMount {
 		return nil
 	}

@@ -19,9 +19,9 @@ const MaxActivityDuration = time.Minute
 type Activity struct {
 	// Time is the end of the interval.
 	Time time.Time `json:"time"`
-	// NodeCount counts the live nodes that answered, and SilentNodeCount those that did not.
-	NodeCount       int `json:"node_count"`
-	SilentNodeCount int `json:"silent_node_count"`
+	// NodeCount counts the live nodes that answered, and UnresponsiveNodeCount those that did not.
+	NodeCount             int `json:"node_count"`
+	UnresponsiveNodeCount int `json:"silent_node_count"`
 	// OmitsErrors says that requests can fail without reaching a node that has answered.
 	// The error rates of the cluster and of its operations are then lower bounds, and 0 means unknown.
 	OmitsErrors bool `json:"omits_errors"`
@@ -99,7 +99,7 @@ func MeasureActivity(ctx context.Context, client *rpc.Client, addresses []string
 	request := &wire.ActivityRequest{DurationNanoseconds: int64(interval)}
 	responses := callNodes[wire.ActivityResponse](ctx, client, liveAddresses, MethodMeasureActivity, request, interval+reportTimeout)
 	activity := SumActivity(liveNodes, responses, rowLimit)
-	activity.OmitsErrors = view.HasRangeWithoutMajority || activity.SilentNodeCount > 0
+	activity.OmitsErrors = view.HasRangeWithoutMajority || activity.UnresponsiveNodeCount > 0
 	if activity.NodeCount == 0 {
 		return nil, fmt.Errorf("none of %d live nodes reported its activity", len(liveNodes))
 	}
@@ -110,17 +110,17 @@ func MeasureActivity(ctx context.Context, client *rpc.Client, addresses []string
 func SumActivity(nodes []*wire.NodeRecord, responses []*wire.ActivityResponse, rowLimit int) *Activity {
 	activity := &Activity{Time: time.Now()}
 	addresses := map[uint64]string{}
-	var members []MemberStatus
+	var nodesByID []NodeStatus
 	for _, record := range nodes {
 		addresses[record.NodeId] = QuoteName(record.Address)
-		members = append(members, MemberStatus{Address: addresses[record.NodeId], Load: buildLoad(record.Pressure)})
+		nodesByID = append(nodesByID, NodeStatus{Address: addresses[record.NodeId], Load: buildLoad(record.Pressure)})
 	}
-	activity.Overloads = findOverloads(members)
+	activity.Overloads = findOverloads(nodesByID)
 	ranges, clients := map[uint64]RangeActivity{}, map[rpc.ClientID]ClientActivity{}
 	for index, response := range responses {
 		seconds := time.Duration(response.GetDurationNanoseconds()).Seconds()
 		if seconds <= 0 {
-			activity.SilentNodeCount++
+			activity.UnresponsiveNodeCount++
 			continue
 		}
 		activity.addNode(NodeActivity{ID: ID(nodes[index].NodeId), Address: addresses[nodes[index].NodeId]}, response, seconds)

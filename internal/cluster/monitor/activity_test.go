@@ -32,7 +32,7 @@ func TestActivityOfLargeClusterIsSummed(t *testing.T) {
 	}
 
 	activity := SumActivity(nodes, responses, 10)
-	assert.Equal(t, []int{1000, 1}, []int{activity.NodeCount, activity.SilentNodeCount})
+	assert.Equal(t, []int{1000, 1}, []int{activity.NodeCount, activity.UnresponsiveNodeCount})
 	assert.Equal(t, []float64{10_000, 500, 50_000, 5000},
 		[]float64{activity.RequestsPerSecond, activity.ErrorsPerSecond, activity.ReadBytesPerSecond, activity.WrittenBytesPerSecond})
 	assert.InDelta(t, 60.8e-6, activity.P99Seconds, 1e-8)

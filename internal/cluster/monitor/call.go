@@ -18,7 +18,7 @@ const viewTimeout = 10 * time.Second
 // The methods with which a node reports to a monitor.
 var (
 	MethodGetClusterStatus = rpc.Method{ID: 66, Name: "get cluster status", Class: rpc.ClassRequest, CallWeight: rpc.ReportCallWeight}
-	MethodGetCondition     = rpc.Method{ID: 96, Name: "get node condition", Class: rpc.ClassRequest}
+	MethodGetHealth        = rpc.Method{ID: 96, Name: "get node condition", Class: rpc.ClassRequest}
 	MethodMeasureActivity  = rpc.Method{ID: 97, Name: "measure activity", Class: rpc.ClassRequest, IsLongPoll: true, CallWeight: rpc.ReportCallWeight}
 )
 

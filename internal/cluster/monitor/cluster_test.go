@@ -87,7 +87,7 @@ func TestLostNodeIsReportedAfterItsRepair(t *testing.T) {
 	})
 }
 
-func TestSilentNodesDelayMeasurementOnce(t *testing.T) {
+func TestUnresponsiveNodesDelayMeasurementOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{NodeCount: 20})
 		for index := range 15 {
@@ -96,7 +96,7 @@ func TestSilentNodesDelayMeasurementOnce(t *testing.T) {
 		startTime := time.Now()
 		activity, err := monitor.MeasureActivity(t.Context(), cluster.Admin, cluster.ListAddresses(), time.Second, 10)
 		require.NoError(t, err)
-		assert.Equal(t, []int{5, 15}, []int{activity.NodeCount, activity.SilentNodeCount})
+		assert.Equal(t, []int{5, 15}, []int{activity.NodeCount, activity.UnresponsiveNodeCount})
 		assert.Less(t, time.Since(startTime), 3*time.Second)
 		_, problem := waitForProblem(t, cluster, "node_silent")
 		assert.Len(t, problem.Addresses, 15)

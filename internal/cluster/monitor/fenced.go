@@ -22,9 +22,9 @@ type FencedNode struct {
 // listFencedNodes asks addresses, and the members of view that do not gossip. view may be nil. The result is ordered by address.
 func listFencedNodes(ctx context.Context, client *rpc.Client, addresses []string, view *wire.ClusterStatusResponse) (nodes []FencedNode) {
 	addresses = slices.Clone(addresses)
-	for _, member := range view.GetMembers() {
-		if !member.Record.IsReplaced && (member.Record.IsSuspected || gossip.Liveness(member.Liveness) != gossip.Live) {
-			addresses = append(addresses, member.Record.Address)
+	for _, node := range view.GetNodes() {
+		if !node.Record.IsReplaced && (node.Record.IsSuspected || gossip.Liveness(node.Liveness) != gossip.Live) {
+			addresses = append(addresses, node.Record.Address)
 		}
 	}
 	for nodeID, report := range identity.FetchReports(ctx, client, addresses) {
@@ -45,7 +45,7 @@ func (r *observer) readFencedStatus(ctx context.Context, client *rpc.Client, add
 	view := &wire.ClusterStatusResponse{ClusterId: uint64(fencedNodes[0].ClusterID)}
 	for _, fenced := range fencedNodes {
 		record := &wire.NodeRecord{NodeId: uint64(fenced.ID), Address: fenced.Address}
-		view.Members = append(view.Members, &wire.ClusterStatusResponse_Member{Record: record, Liveness: uint32(gossip.Unreachable)})
+		view.Nodes = append(view.Nodes, &wire.ClusterStatusResponse_Node{Record: record, Liveness: uint32(gossip.Unreachable)})
 	}
 	status := r.buildObservation(view, nil)
 	status.FencedNodes = fencedNodes

@@ -61,12 +61,12 @@ type NodeShare struct {
 // DescribeLayout lists at most chunkLimit of pieces, from the one that ends after firstOffset.
 // Its memory does not grow with the size of the file.
 func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece, error], firstOffset int64, chunkLimit int) (*Layout, error) {
-	members := status.indexNodes()
+	nodes := status.indexNodes()
 	metadataRange, err := status.findRange(inode)
 	if err != nil {
 		return nil, err
 	}
-	layout := &Layout{MetadataRange: locateRange(metadataRange, members), Chunks: []Chunk{}, Nodes: []NodeShare{}}
+	layout := &Layout{MetadataRange: locateRange(metadataRange, nodes), Chunks: []Chunk{}, Nodes: []NodeShare{}}
 	rangeBytes, chunkCounts := map[*RangeStatus]int64{}, map[*RangeStatus]int64{}
 	for piece, err := range pieces {
 		if err != nil {
@@ -85,12 +85,12 @@ func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece
 		switch {
 		case piece.Offset+piece.Length <= firstOffset:
 		case len(layout.Chunks) < chunkLimit:
-			layout.Chunks = append(layout.Chunks, Chunk{piece.Offset, piece.Length, piece.Group == inode, locateRange(r, members)})
+			layout.Chunks = append(layout.Chunks, Chunk{piece.Offset, piece.Length, piece.Group == inode, locateRange(r, nodes)})
 		case layout.NextOffset == 0:
 			layout.NextOffset = piece.Offset
 		}
 	}
-	layout.addRanges(rangeBytes, members)
+	layout.addRanges(rangeBytes, nodes)
 	for r, chunkCount := range chunkCounts {
 		chunks := r.Chunks
 		chunks.DegradedCount, chunks.UnreadableCount = min(chunks.DegradedCount, chunkCount), min(chunks.UnreadableCount, chunkCount)
@@ -99,7 +99,7 @@ func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece
 	return layout, nil
 }
 
-func (l *Layout) addRanges(rangeBytes map[*RangeStatus]int64, members map[ID]MemberStatus) {
+func (l *Layout) addRanges(rangeBytes map[*RangeStatus]int64, nodes map[ID]NodeStatus) {
 	l.RangeCount = len(rangeBytes)
 	nodeBytes := map[ID]int64{}
 	for r, length := range rangeBytes {
@@ -113,7 +113,7 @@ func (l *Layout) addRanges(rangeBytes map[*RangeStatus]int64, members map[ID]Mem
 		}
 	}
 	for nodeID, length := range nodeBytes {
-		l.Nodes = append(l.Nodes, NodeShare{members[nodeID].Address, members[nodeID].Liveness, length})
+		l.Nodes = append(l.Nodes, NodeShare{nodes[nodeID].Address, nodes[nodeID].Liveness, length})
 	}
 	slices.SortFunc(l.Nodes, func(a, b NodeShare) int {
 		return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Address, b.Address))
@@ -128,8 +128,8 @@ func (s *Status) findRange(group uint64) (*RangeStatus, error) {
 	return &s.Ranges[index], nil
 }
 
-func locateRange(r *RangeStatus, members map[ID]MemberStatus) RangeLocation {
-	location := RangeLocation{ID: r.ID, State: "available", LeaderAddress: members[r.Leader].Address, DownAddresses: []string{}}
+func locateRange(r *RangeStatus, nodes map[ID]NodeStatus) RangeLocation {
+	location := RangeLocation{ID: r.ID, State: "available", LeaderAddress: nodes[r.Leader].Address, DownAddresses: []string{}}
 	if r.Leader == 0 {
 		location.State = "unavailable"
 	} else if r.IsUnderReplicated {
@@ -139,9 +139,9 @@ func locateRange(r *RangeStatus, members map[ID]MemberStatus) RangeLocation {
 		location.ErasureCode = fmt.Sprintf("%d+%d", r.DataFragmentCount, r.ParityFragmentCount)
 	}
 	for _, voter := range r.Voters {
-		location.Addresses = append(location.Addresses, members[voter].Address)
-		if !members[voter].IsLive() {
-			location.DownAddresses = append(location.DownAddresses, members[voter].Address)
+		location.Addresses = append(location.Addresses, nodes[voter].Address)
+		if !nodes[voter].IsLive() {
+			location.DownAddresses = append(location.DownAddresses, nodes[voter].Address)
 		}
 	}
 	return location

@@ -27,7 +27,7 @@ func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 type Observation struct {
 	ClusterID ID `json:"cluster_id"`
 	// Nodes is ordered by address. It omits the nodes that have left and hold no replica.
-	Nodes []MemberStatus `json:"nodes"`
+	Nodes []NodeStatus `json:"nodes"`
 	// LostAddresses names the omitted nodes that are neither decommissioned nor replaced at their address.
 	LostAddresses []string `json:"lost_addresses"`
 	// FencedNodes count as down in Nodes.
@@ -66,8 +66,8 @@ type FileSpace struct {
 	AvailableBytes uint64 `json:"available_bytes"`
 }
 
-// MemberStatus describes one node.
-type MemberStatus struct {
+// NodeStatus describes one node.
+type NodeStatus struct {
 	ID            ID     `json:"id"`
 	Address       string `json:"address"`
 	FailureDomain string `json:"failure_domain"`
@@ -87,7 +87,7 @@ type MemberStatus struct {
 	EngineAvailableBytes uint64 `json:"engine_available_bytes"`
 	Load
 
-	// HasAnswered is false if the node sent no wire.ConditionResponse. The remaining fields are then zero.
+	// HasAnswered is false if the node sent no wire.NodeHealthResponse. The remaining fields are then zero.
 	HasAnswered          bool    `json:"has_answered"`
 	Version              string  `json:"version"`
 	ClockOffsetSeconds   float64 `json:"clock_offset_seconds"`
@@ -96,12 +96,12 @@ type MemberStatus struct {
 	IsDiskSlow           bool    `json:"is_disk_slow"`
 	ChecksumFailureCount uint64  `json:"checksum_failure_count"`
 	PayloadRepairCount   uint64  `json:"payload_repair_count"`
-	// BackfillBytesPerSecond and Scrub are those of wire.ConditionResponse.
+	// BackfillBytesPerSecond and Scrub are those of wire.NodeHealthResponse.
 	BackfillBytesPerSecond float64  `json:"backfill_bytes_per_second,omitempty"`
 	Scrub                  Progress `json:"scrub,omitzero"`
 	// IncompleteReplicaCount counts the replicas that wait for rows which the disk has lost.
 	IncompleteReplicaCount uint32 `json:"incomplete_replica_count"`
-	// These four are those of wire.ConditionResponse.
+	// These four are those of wire.NodeHealthResponse.
 	IsDriveStalled    bool   `json:"is_drive_stalled"`
 	HasRefusedWrite   bool   `json:"has_refused_write"`
 	IsWaitingForPeers bool   `json:"is_waiting_for_peers"`
@@ -112,7 +112,7 @@ type MemberStatus struct {
 	IsDisconnected bool `json:"is_disconnected"`
 	// LacksReplicaSpace says that one of its voters cannot store the writes that it has missed.
 	LacksReplicaSpace bool `json:"lacks_replica_space"`
-	// HasDivergedStore is that of wire.ConditionResponse.
+	// HasDivergedStore is that of wire.NodeHealthResponse.
 	HasDivergedStore bool `json:"has_diverged_store,omitempty"`
 }
 
@@ -135,10 +135,10 @@ func buildLoad(pressure *wire.Pressure) Load {
 func (l Load) IsOverloaded() bool { return l.SaturatedResource != "" }
 
 // IsLive reports whether the other nodes reach the node.
-func (m MemberStatus) IsLive() bool { return m.Liveness == gossip.Live.String() }
+func (m NodeStatus) IsLive() bool { return m.Liveness == gossip.Live.String() }
 
 // IsVoting reports whether the replicas of the node count toward a majority.
-func (m MemberStatus) IsVoting() bool { return m.IsLive() && !m.IsWaitingForPeers }
+func (m NodeStatus) IsVoting() bool { return m.IsLive() && !m.IsWaitingForPeers }
 
 // RangeStatus describes one range.
 type RangeStatus struct {
@@ -176,7 +176,7 @@ func (r RangeStatus) HasMajority(isIncluded func(voter ID) bool) bool {
 }
 
 // buildObservation takes conditions by node ID, of the nodes that answered.
-func (r *observer) buildObservation(response *wire.ClusterStatusResponse, conditions map[uint64]*wire.ConditionResponse) *Observation {
+func (r *observer) buildObservation(response *wire.ClusterStatusResponse, healthReports map[uint64]*wire.NodeHealthResponse) *Observation {
 	files := response.Space.GetFiles()
 	status := &Observation{
 		ClusterID:             ID(response.ClusterId),
@@ -190,50 +190,50 @@ func (r *observer) buildObservation(response *wire.ClusterStatusResponse, condit
 	}
 	sizeBytes := map[uint64]int64{}
 	backlogs := map[uint64]*wire.PayloadBacklog{}
-	for _, condition := range conditions {
-		for rangeID, backlog := range condition.GetBacklogs() {
+	for _, health := range healthReports {
+		for rangeID, backlog := range health.GetBacklogs() {
 			MergeBacklog(backlogs, rangeID, backlog)
 		}
-		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
-		status.SessionCount = cmp.Or(status.SessionCount, condition.SessionCount)
-		if clients := condition.GetStalledClients(); clients != nil {
+		maps.Copy(sizeBytes, health.GetRangeSizeBytes())
+		status.SessionCount = cmp.Or(status.SessionCount, health.SessionCount)
+		if clients := health.GetStalledClients(); clients != nil {
 			status.StalledClients = slices.Sorted(slices.Values(clients))
 		}
-		if catalog := condition.GetSnapshotCatalog(); catalog != nil {
+		if catalog := health.GetSnapshotCatalog(); catalog != nil {
 			status.Snapshots = new(BuildSnapshotStatus(catalog))
 		}
-		if summary := condition.GetUsage(); summary != nil {
+		if summary := health.GetUsage(); summary != nil {
 			status.Usage = new(BuildUsageStatus(summary))
 		}
 	}
-	members := map[ID]*MemberStatus{}
-	for _, member := range response.Members {
-		nodeID := member.Record.NodeId
-		members[ID(nodeID)] = buildMemberStatus(decodeMember(member), conditions[nodeID])
+	nodes := map[ID]*NodeStatus{}
+	for _, node := range response.Nodes {
+		nodeID := node.Record.NodeId
+		nodes[ID(nodeID)] = buildNodeStatus(decodeNode(node), healthReports[nodeID])
 		// The members are in order of ID, and the first live one is the coordinator.
-		status.RepairDelaySeconds = cmp.Or(status.RepairDelaySeconds, time.Duration(conditions[nodeID].GetRepairDelayNanoseconds()).Seconds())
+		status.RepairDelaySeconds = cmp.Or(status.RepairDelaySeconds, time.Duration(healthReports[nodeID].GetRepairDelayNanoseconds()).Seconds())
 	}
 
 	for _, route := range response.Routes {
 		rangeStatus := buildRangeStatus(route, sizeBytes[route.Range.RangeId])
-		leaderID, condition := r.assessRoute(route, members, conditions)
+		leaderID, health := r.assessRoute(route, nodes, healthReports)
 		for _, nodeID := range rangeStatus.Voters {
-			if member := members[nodeID]; member != nil {
-				member.ReplicaCount++
-				member.RangeBytes += rangeStatus.SizeBytes
+			if node := nodes[nodeID]; node != nil {
+				node.ReplicaCount++
+				node.RangeBytes += rangeStatus.SizeBytes
 			}
 		}
-		if condition.IsAvailable {
+		if health.IsAvailable {
 			rangeStatus.Leader = ID(leaderID)
-			members[rangeStatus.Leader].LeaderCount++
+			nodes[rangeStatus.Leader].LeaderCount++
 		} else {
 			status.UnavailableRangeCount++
 		}
-		if rangeStatus.IsUnderReplicated = condition.IsUnderReplicated; condition.IsUnderReplicated {
+		if rangeStatus.IsUnderReplicated = health.IsUnderReplicated; health.IsUnderReplicated {
 			status.UnderReplicatedRangeCount++
 		}
 		rangeStatus.Chunks = BuildChunkStatus(backlogs[route.Range.RangeId])
-		if condition.LiveVoterCount == 0 && wire.GetSpace(route.Range.FirstGroup).HoldsPayloads() {
+		if health.LiveVoterCount == 0 && wire.GetSpace(route.Range.FirstGroup).HoldsPayloads() {
 			rangeStatus.Chunks.UncountedRangeCount = 1
 		}
 		status.Chunks.AddChunks(rangeStatus.Chunks)
@@ -242,17 +242,17 @@ func (r *observer) buildObservation(response *wire.ClusterStatusResponse, condit
 	if len(status.Ranges) == 0 || status.Ranges[0].Leader == 0 {
 		status.SessionCount = nil
 	}
-	status.addMembers(response.Members, members)
+	status.addNodes(response.Nodes, nodes)
 	return status
 }
 
-func (s *Observation) addMembers(encodedMembers []*wire.ClusterStatusResponse_Member, members map[ID]*MemberStatus) {
+func (s *Observation) addNodes(encodedMembers []*wire.ClusterStatusResponse_Node, nodes map[ID]*NodeStatus) {
 	isLost, isAccountedFor := map[string]bool{}, map[string]bool{}
 	for _, encoded := range encodedMembers {
-		member, address := decodeMember(encoded), encoded.Record.Address
-		if status := members[ID(member.Record.NodeId)]; !member.HasLeft() || status.ReplicaCount > 0 {
+		node, address := decodeNode(encoded), encoded.Record.Address
+		if status := nodes[ID(node.Record.NodeId)]; !node.HasLeft() || status.ReplicaCount > 0 {
 			s.Nodes, isAccountedFor[address] = append(s.Nodes, *status), true
-		} else if member.IsRetained() {
+		} else if node.IsRetained() {
 			isLost[address] = true
 		}
 	}
@@ -261,48 +261,48 @@ func (s *Observation) addMembers(encodedMembers []*wire.ClusterStatusResponse_Me
 			s.LostAddresses = append(s.LostAddresses, address)
 		}
 	}
-	slices.SortStableFunc(s.Nodes, func(a, b MemberStatus) int { return cmp.Compare(a.Address, b.Address) })
+	slices.SortStableFunc(s.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Address, b.Address) })
 }
 
-func decodeMember(member *wire.ClusterStatusResponse_Member) gossip.Member {
-	return gossip.Member{Record: member.Record, Liveness: gossip.Liveness(member.Liveness)}
+func decodeNode(node *wire.ClusterStatusResponse_Node) gossip.Node {
+	return gossip.Node{Record: node.Record, Liveness: gossip.Liveness(node.Liveness)}
 }
 
-func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) *MemberStatus {
-	record := member.Record
+func buildNodeStatus(node gossip.Node, health *wire.NodeHealthResponse) *NodeStatus {
+	record := node.Record
 	var load Load
-	if member.Liveness == gossip.Live {
+	if node.Liveness == gossip.Live {
 		load = buildLoad(record.Pressure)
 	}
-	return &MemberStatus{
+	return &NodeStatus{
 		ID:                     ID(record.NodeId),
 		Address:                record.Address,
 		FailureDomain:          capacity.GetFailureDomain(record),
-		Liveness:               member.Liveness.String(),
-		Mode:                   strings.ToLower(member.GetMode().String()),
+		Liveness:               node.Liveness.String(),
+		Mode:                   strings.ToLower(node.GetMode().String()),
 		CapacityBytes:          record.CapacityBytes,
 		UsedBytes:              record.UsedBytes,
 		AvailableBytes:         record.AvailableBytes,
 		EngineCapacityBytes:    record.EngineCapacityBytes,
 		EngineAvailableBytes:   record.EngineAvailableBytes,
 		Load:                   load,
-		HasDamagedChunks:       condition.GetHasDamagedChunks(),
-		HasAnswered:            condition != nil,
-		Version:                condition.GetVersion(),
-		ClockOffsetSeconds:     time.Duration(condition.GetClockOffsetNanoseconds()).Seconds(),
-		SyncLatencySeconds:     time.Duration(condition.GetSyncLatencyNanoseconds()).Seconds(),
-		IsClockSkewed:          condition.GetIsClockSkewed(),
-		IsDiskSlow:             condition.GetIsDiskSlow(),
-		IsDriveStalled:         condition.GetIsDriveStalled(),
-		HasRefusedWrite:        condition.GetHasRefusedWrite(),
-		ChecksumFailureCount:   condition.GetChecksumFailureCount(),
-		PayloadRepairCount:     condition.GetPayloadRepairCount(),
-		BackfillBytesPerSecond: float64(condition.GetBackfillBytesPerSecond()),
-		Scrub:                  buildScrubProgress(condition.GetScrub()),
-		IsWaitingForPeers:      condition.GetIsWaitingForPeers(),
-		RelayedPeerCount:       condition.GetRelayedPeerCount(),
-		IncompleteReplicaCount: condition.GetIncompleteReplicaCount(),
-		HasDivergedStore:       condition.GetHasDivergedStore(),
+		HasDamagedChunks:       health.GetHasDamagedChunks(),
+		HasAnswered:            health != nil,
+		Version:                health.GetVersion(),
+		ClockOffsetSeconds:     time.Duration(health.GetClockOffsetNanoseconds()).Seconds(),
+		SyncLatencySeconds:     time.Duration(health.GetSyncLatencyNanoseconds()).Seconds(),
+		IsClockSkewed:          health.GetIsClockSkewed(),
+		IsDiskSlow:             health.GetIsDiskSlow(),
+		IsDriveStalled:         health.GetIsDriveStalled(),
+		HasRefusedWrite:        health.GetHasRefusedWrite(),
+		ChecksumFailureCount:   health.GetChecksumFailureCount(),
+		PayloadRepairCount:     health.GetPayloadRepairCount(),
+		BackfillBytesPerSecond: float64(health.GetBackfillBytesPerSecond()),
+		Scrub:                  buildScrubProgress(health.GetScrub()),
+		IsWaitingForPeers:      health.GetIsWaitingForPeers(),
+		RelayedPeerCount:       health.GetRelayedPeerCount(),
+		IncompleteReplicaCount: health.GetIncompleteReplicaCount(),
+		HasDivergedStore:       health.GetHasDivergedStore(),
 	}
 }
 

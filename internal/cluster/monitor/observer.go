@@ -31,59 +31,59 @@ func (r *observer) Read(ctx context.Context, client *rpc.Client, addresses []str
 	fencedNodes := make(chan []FencedNode, 1)
 	go func() { fencedNodes <- listFencedNodes(ctx, client, nil, response) }()
 	liveNodes, liveAddresses := ListLiveNodes(response)
-	request, conditions := &wire.ConditionRequest{IncludesRangeSizes: true}, map[uint64]*wire.ConditionResponse{}
+	request, healthReports := &wire.NodeHealthRequest{IncludesRangeSizes: true}, map[uint64]*wire.NodeHealthResponse{}
 	responderIDs := map[string]uint64{}
-	for index, condition := range callNodes[wire.ConditionResponse](ctx, client, liveAddresses, MethodGetCondition, request, reportTimeout) {
-		if condition != nil {
-			responderIDs[liveAddresses[index]] = condition.NodeId
+	for index, health := range callNodes[wire.NodeHealthResponse](ctx, client, liveAddresses, MethodGetHealth, request, reportTimeout) {
+		if health != nil {
+			responderIDs[liveAddresses[index]] = health.NodeId
 		}
-		if nodeID := liveNodes[index].NodeId; condition.GetNodeId() == nodeID {
-			conditions[nodeID] = condition
-			r.recordLeadership(condition)
+		if nodeID := liveNodes[index].NodeId; health.GetNodeId() == nodeID {
+			healthReports[nodeID] = health
+			r.recordLeadership(health)
 		}
 	}
 	fenced := <-fencedNodes
-	for _, member := range response.Members {
-		member.Liveness = uint32(decodeMember(member).ApplyResponder(responderIDs[member.Record.Address]))
+	for _, node := range response.Nodes {
+		node.Liveness = uint32(decodeNode(node).ApplyResponder(responderIDs[node.Record.Address]))
 	}
-	status := r.buildObservation(response, conditions)
+	status := r.buildObservation(response, healthReports)
 	status.FencedNodes = fenced
 	return status, nil
 }
 
-func (r *observer) recordLeadership(condition *wire.ConditionResponse) {
+func (r *observer) recordLeadership(health *wire.NodeHealthResponse) {
 	if r.leaderIDs == nil {
 		r.leaderIDs, r.disconnectedIDs = map[uint64]uint64{}, map[uint64][]uint64{}
 	}
-	for rangeID := range condition.RangeSizeBytes {
-		r.leaderIDs[rangeID] = condition.NodeId
+	for rangeID := range health.RangeSizeBytes {
+		r.leaderIDs[rangeID] = health.NodeId
 	}
-	disconnectedIDs := condition.DisconnectedNodeIds
-	if earlierIDs, isKnown := r.disconnectedIDs[condition.NodeId]; isKnown {
-		disconnectedIDs = slices.DeleteFunc(earlierIDs, func(nodeID uint64) bool { return !slices.Contains(condition.DisconnectedNodeIds, nodeID) })
+	disconnectedIDs := health.DisconnectedNodeIds
+	if earlierIDs, isKnown := r.disconnectedIDs[health.NodeId]; isKnown {
+		disconnectedIDs = slices.DeleteFunc(earlierIDs, func(nodeID uint64) bool { return !slices.Contains(health.DisconnectedNodeIds, nodeID) })
 	}
-	r.disconnectedIDs[condition.NodeId] = disconnectedIDs
+	r.disconnectedIDs[health.NodeId] = disconnectedIDs
 }
 
 // assessRoute judges a range by the reports of its members. Gossip passes through third nodes, and
 // keeps the last leader of a range that has none, so it speaks only for a leader that did not answer.
 // It also marks the voters that have answered, and that the leader does not reach or that lack space.
-func (r *observer) assessRoute(route *wire.Route, members map[ID]*MemberStatus, conditions map[uint64]*wire.ConditionResponse) (leaderID uint64, _ RangeCondition) {
+func (r *observer) assessRoute(route *wire.Route, nodes map[ID]*NodeStatus, healthReports map[uint64]*wire.NodeHealthResponse) (leaderID uint64, _ RangeHealth) {
 	leaderID = r.leaderIDs[route.Range.RangeId]
-	if routed := members[ID(route.LeaderNodeId)]; leaderID == 0 && routed != nil && !routed.HasAnswered {
+	if routed := nodes[ID(route.LeaderNodeId)]; leaderID == 0 && routed != nil && !routed.HasAnswered {
 		leaderID = route.LeaderNodeId
 	}
-	leader := members[ID(leaderID)]
+	leader := nodes[ID(leaderID)]
 	isLive := map[uint64]bool{leaderID: leader != nil && leader.IsLive()}
 	for _, replica := range route.Range.Replicas {
-		member := members[ID(replica.NodeId)]
-		if member == nil || !member.IsVoting() {
+		node := nodes[ID(replica.NodeId)]
+		if node == nil || !node.IsVoting() {
 			continue
 		}
-		isDisconnected := member.HasAnswered && slices.Contains(r.disconnectedIDs[leaderID], replica.NodeId)
-		isLive[replica.NodeId], member.IsDisconnected = !isDisconnected, member.IsDisconnected || isDisconnected
-		if replica.Role != wire.ReplicaDescriptor_LEARNER && slices.Contains(conditions[replica.NodeId].GetRangeIdsWithoutSpace(), route.Range.RangeId) {
-			isLive[replica.NodeId], member.LacksReplicaSpace = false, true
+		isDisconnected := node.HasAnswered && slices.Contains(r.disconnectedIDs[leaderID], replica.NodeId)
+		isLive[replica.NodeId], node.IsDisconnected = !isDisconnected, node.IsDisconnected || isDisconnected
+		if replica.Role != wire.ReplicaDescriptor_LEARNER && slices.Contains(healthReports[replica.NodeId].GetRangeIdsWithoutSpace(), route.Range.RangeId) {
+			isLive[replica.NodeId], node.LacksReplicaSpace = false, true
 		}
 	}
 	return leaderID, AssessRange(&wire.Route{Range: route.Range, LeaderNodeId: leaderID}, isLive)

@@ -23,7 +23,7 @@ func buildView(nodeCount, rangeCount uint64) *wire.ClusterStatusResponse {
 	view := &wire.ClusterStatusResponse{}
 	for index := range nodeCount {
 		record := &wire.NodeRecord{NodeId: index + 1, Address: fmt.Sprint("node", index)}
-		view.Members = append(view.Members, &wire.ClusterStatusResponse_Member{Record: record, Liveness: uint32(gossip.Live)})
+		view.Nodes = append(view.Nodes, &wire.ClusterStatusResponse_Node{Record: record, Liveness: uint32(gossip.Live)})
 	}
 	width := math.MaxUint64 / rangeCount
 	for index := range rangeCount {
@@ -42,22 +42,22 @@ func TestStatusOfThousandNodesWaitsForOneTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const nodeCount, rangeCount = 1000, 90_000
 		network, view := memnet.New(1), buildView(nodeCount, rangeCount)
-		for index, member := range view.Members {
-			server, err := rpc.NewServer(rpc.ServerConfig{Network: network.NewEndpoint(member.Record.Address), Address: member.Record.Address})
+		for index, node := range view.Nodes {
+			server, err := rpc.NewServer(rpc.ServerConfig{Network: network.NewEndpoint(node.Record.Address), Address: node.Record.Address})
 			require.NoError(t, err)
 			defer server.Close()
-			condition := &wire.ConditionResponse{NodeId: member.Record.NodeId, SeesMajority: true, RangeSizeBytes: map[uint64]int64{}}
+			health := &wire.NodeHealthResponse{NodeId: node.Record.NodeId, SeesMajority: true, RangeSizeBytes: map[uint64]int64{}}
 			for rangeID := uint64(index); rangeID < rangeCount; rangeID += nodeCount {
-				condition.RangeSizeBytes[rangeID] = 1 << 30
+				health.RangeSizeBytes[rangeID] = 1 << 30
 			}
 			rpc.Handle(server, MethodGetClusterStatus, func(context.Context, *wire.ClusterStatusRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 				return view, nil, nil
 			})
-			rpc.Handle(server, MethodGetCondition, func(ctx context.Context, _ *wire.ConditionRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+			rpc.Handle(server, MethodGetHealth, func(ctx context.Context, _ *wire.NodeHealthRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 				if index%10 == 9 {
 					<-ctx.Done()
 				}
-				return condition, nil, ctx.Err()
+				return health, nil, ctx.Err()
 			})
 			server.Start()
 		}
@@ -70,14 +70,14 @@ func TestStatusOfThousandNodesWaitsForOneTimeout(t *testing.T) {
 		assert.Less(t, time.Since(startTime), reportTimeout+time.Second)
 		require.Len(t, status.Ranges, rangeCount)
 		assert.Zero(t, status.UnavailableRangeCount)
-		silentCount, totalBytes := 0, int64(0)
-		for _, member := range status.Nodes {
-			require.Equal(t, []int{270, 90}, []int{member.ReplicaCount, member.LeaderCount})
-			if totalBytes += member.RangeBytes; !member.HasAnswered {
-				silentCount++
+		unresponsiveCount, totalBytes := 0, int64(0)
+		for _, node := range status.Nodes {
+			require.Equal(t, []int{270, 90}, []int{node.ReplicaCount, node.LeaderCount})
+			if totalBytes += node.RangeBytes; !node.HasAnswered {
+				unresponsiveCount++
 			}
 		}
-		assert.Equal(t, 100, silentCount)
+		assert.Equal(t, 100, unresponsiveCount)
 		assert.EqualValues(t, 3*81_000<<30, totalBytes)
 		t.Logf("the view has %d bytes", view.SizeVT())
 	})

@@ -25,16 +25,16 @@ func (o Overload) String() string {
 }
 
 // findOverloads returns one entry for each saturated resource, the longest queue first.
-func findOverloads(members []MemberStatus) []Overload {
-	members = slices.DeleteFunc(slices.Clone(members), func(m MemberStatus) bool { return !m.IsOverloaded() })
-	slices.SortStableFunc(members, func(a, b MemberStatus) int { return cmp.Compare(b.QueueDelaySeconds, a.QueueDelaySeconds) })
+func findOverloads(nodes []NodeStatus) []Overload {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(m NodeStatus) bool { return !m.IsOverloaded() })
+	slices.SortStableFunc(nodes, func(a, b NodeStatus) int { return cmp.Compare(b.QueueDelaySeconds, a.QueueDelaySeconds) })
 	overloads := []Overload{}
-	for _, member := range members {
-		index := slices.IndexFunc(overloads, func(o Overload) bool { return o.Resource == member.SaturatedResource })
+	for _, node := range nodes {
+		index := slices.IndexFunc(overloads, func(o Overload) bool { return o.Resource == node.SaturatedResource })
 		if index < 0 {
-			index, overloads = len(overloads), append(overloads, Overload{Resource: member.SaturatedResource, MaxQueueDelaySeconds: member.QueueDelaySeconds})
+			index, overloads = len(overloads), append(overloads, Overload{Resource: node.SaturatedResource, MaxQueueDelaySeconds: node.QueueDelaySeconds})
 		}
-		overloads[index].Addresses = append(overloads[index].Addresses, member.Address)
+		overloads[index].Addresses = append(overloads[index].Addresses, node.Address)
 	}
 	return overloads
 }

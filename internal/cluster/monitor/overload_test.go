@@ -39,7 +39,7 @@ func TestOverloadHidesNoLossOfRedundancy(t *testing.T) {
 	}
 }
 
-func TestActivityNamesOverloadedNodesEvenIfTheyAreSilent(t *testing.T) {
+func TestActivityNamesOverloadedNodesEvenIfTheyAreUnresponsive(t *testing.T) {
 	stalled := &wire.Pressure{Resource: wire.Pressure_DISK, IsStalled: true}
 	nodes := []*wire.NodeRecord{{Address: "idle"}, {Address: "busy", Pressure: buildPressure(wire.Pressure_DISK, time.Second)}, {Address: "stalled", Pressure: stalled}}
 	activity := SumActivity(nodes, make([]*wire.ActivityResponse, len(nodes)), 10)

@@ -54,52 +54,52 @@ type nodeCheck struct {
 	kind                string
 	severity            Severity
 	description, action string
-	isAffected          func(MemberStatus) bool
+	isAffected          func(NodeStatus) bool
 }
 
 var nodeChecks = []nodeCheck{
 	{
 		"node_down", SeverityError, "down",
 		"Start the node process, or check the machine and its network.REBUILD",
-		func(m MemberStatus) bool { return !m.IsLive() && m.Mode == "serving" },
+		func(m NodeStatus) bool { return !m.IsLive() && m.Mode == "serving" },
 	},
 	{
 		"node_silent", SeverityError, "live but not answering this machine",
 		"Repeat the command, because a failure takes a few seconds to spread. If this persists, check the network from here to the node.",
-		func(m MemberStatus) bool { return m.IsLive() && !m.HasAnswered && !m.IsOverloaded() },
+		func(m NodeStatus) bool { return m.IsLive() && !m.HasAnswered && !m.IsOverloaded() },
 	},
 	{
 		"replicas_stopped", SeverityError, "with replicas that do not vote",
 		"A node waits for its peers to confirm its disk: for a moment after a start, and for all of them if its data directory is a copy. " +
 			"Start the other nodes, or read its log. Stop no other node.",
-		func(m MemberStatus) bool { return m.IsWaitingForPeers },
+		func(m NodeStatus) bool { return m.IsWaitingForPeers },
 	},
 	{
 		"node_disconnected", SeverityError, "live but not reached by the leader of some ranges",
 		"Its replicas of those ranges fall behind. Check the network between the nodes, and stop no other node.",
-		func(m MemberStatus) bool { return m.IsDisconnected && !m.IsOverloaded() },
+		func(m NodeStatus) bool { return m.IsDisconnected && !m.IsOverloaded() },
 	},
 	{
 		"node_disconnected", SeverityError, "too overloaded to answer the leader of some ranges",
 		"Its replicas of those ranges fall behind. Lower the load or add nodes, and stop no other node.",
-		func(m MemberStatus) bool { return m.IsDisconnected && m.IsOverloaded() },
+		func(m NodeStatus) bool { return m.IsDisconnected && m.IsOverloaded() },
 	},
 	{
 		"replicas_lack_space", SeverityError, "with replicas that lack the space to catch up",
 		"They count toward no majority. Delete files, free space on its disk, or add a node, and stop no other node.",
-		func(m MemberStatus) bool { return m.LacksReplicaSpace },
+		func(m NodeStatus) bool { return m.LacksReplicaSpace },
 	},
 	{
 		"node_full", SeverityError, "full",
 		"Large writes to its ranges fail with ENOSPC. Delete files, free space on its disk, or add a node.",
-		func(m MemberStatus) bool {
+		func(m NodeStatus) bool {
 			return m.IsLive() && isFull(m.CapacityBytes, m.AvailableBytes)
 		},
 	},
 	{
 		"engine_device_full", SeverityError, "with a full engine device",
 		"Writes to its ranges fail with ENOSPC. Delete files, free space on the device of --engine-directory, or add a node.",
-		func(m MemberStatus) bool {
+		func(m NodeStatus) bool {
 			return m.IsLive() && isFull(m.EngineCapacityBytes, m.EngineAvailableBytes)
 		},
 	},
@@ -107,79 +107,79 @@ var nodeChecks = []nodeCheck{
 		"writes_refused", SeverityError, "reporting large writes that fail for lack of space",
 		"They exceed the available space, and get ENOSPC. Delete files, or add a node.",
 		// node_full says the same of a full node.
-		func(m MemberStatus) bool { return m.HasRefusedWrite && !isFull(m.CapacityBytes, m.AvailableBytes) },
+		func(m NodeStatus) bool { return m.HasRefusedWrite && !isFull(m.CapacityBytes, m.AvailableBytes) },
 	},
 	{
 		"drive_stalled", SeverityError, "with a stalled data drive",
 		"Its copies of file bytes can be neither read nor written. Check the drive, and stop no other node.",
-		func(m MemberStatus) bool { return m.IsDriveStalled },
+		func(m NodeStatus) bool { return m.IsDriveStalled },
 	},
 	{
 		"disk_slow", SeverityError, "with a slow disk",
 		"Its syncs are far slower than those of its peers, so it leads no range. Check the disk, or run 'nereid node decommission ADDRESS'.",
 		// Syncs also wait for a saturated processor. A saturated disk is no excuse, because a faulty one saturates first.
-		func(m MemberStatus) bool { return m.IsDiskSlow && m.SaturatedResource != "processor" },
+		func(m NodeStatus) bool { return m.IsDiskSlow && m.SaturatedResource != "processor" },
 	},
 	{
 		"clock_skewed", SeverityError, "with a skewed clock",
 		"It leads no range until its clock agrees with those of its peers. Synchronize the clock with NTP.",
-		func(m MemberStatus) bool { return m.IsClockSkewed },
+		func(m NodeStatus) bool { return m.IsClockSkewed },
 	},
 	{
 		"node_nearly_full", SeverityWarning, "with under 10% of the space available",
 		"Delete files, free space on its disk, or add a node.",
-		func(m MemberStatus) bool {
+		func(m NodeStatus) bool {
 			return m.IsLive() && isNearlyFull(m.CapacityBytes, m.AvailableBytes)
 		},
 	},
 	{
 		"engine_device_nearly_full", SeverityWarning, "with under 10% of the engine device available",
 		"Delete small files, free space on the device of --engine-directory, or add a node.",
-		func(m MemberStatus) bool {
+		func(m NodeStatus) bool {
 			return m.IsLive() && isNearlyFull(m.EngineCapacityBytes, m.EngineAvailableBytes)
 		},
 	},
 	{
 		"replicas_incomplete", SeverityError, "with replicas that have lost rows",
 		"The rows are being copied from other replicas. Check the disk. If this lasts while all nodes run, no complete replica remains: see 'nereid node recover'.",
-		func(m MemberStatus) bool { return m.IncompleteReplicaCount > 0 },
+		func(m NodeStatus) bool { return m.IncompleteReplicaCount > 0 },
 	},
 	{
 		"chunks_damaged", SeverityError, "with chunks that the disk has lost or corrupted",
 		"They are being restored from other nodes. Check the disk, and stop no other node.",
-		func(m MemberStatus) bool { return m.HasDamagedChunks },
+		func(m NodeStatus) bool { return m.HasDamagedChunks },
 	},
 	{
 		"links_relayed", SeverityWarning, "reaching some peers only through another node",
 		"The failure of that node could cut them off. Check the network and the MTU between them; the log names the peers.",
-		func(m MemberStatus) bool { return m.RelayedPeerCount > 0 && !m.IsOverloaded() },
+		func(m NodeStatus) bool { return m.RelayedPeerCount > 0 && !m.IsOverloaded() },
 	},
 	{
 		"checksum_failures", SeverityWarning, "with checksum failures since the last start",
 		"Corrupt bytes are replaced from other replicas. Check the disk, and run 'nereid fsck' to verify every file.",
-		func(m MemberStatus) bool { return m.ChecksumFailureCount > 0 },
+		func(m NodeStatus) bool { return m.ChecksumFailureCount > 0 },
 	},
 	{
 		"stale_store_kept", SeverityWarning, "with a stale-ID store that may hold writes which the cluster lacks",
 		"An earlier release has retired them. To continue from them, see 'Stores that an earlier release retired' in docs/backups.md. " +
 			"If the cluster serves the files that you expect, delete them to free their space.",
-		func(m MemberStatus) bool { return m.HasDivergedStore },
+		func(m NodeStatus) bool { return m.HasDivergedStore },
 	},
 	{
 		"node_drained", SeverityWarning, "drained",
 		"After the maintenance, start the node if it is down and run 'nereid node resume ADDRESS'.",
 		// A lost node cannot be resumed if a new disk has replaced it, and its replicas are being rebuilt in any case.
-		func(m MemberStatus) bool { return m.Mode == "drained" && m.Liveness != "lost" },
+		func(m NodeStatus) bool { return m.Mode == "drained" && m.Liveness != "lost" },
 	},
 	{
 		"node_decommissioning", SeverityWarning, "being decommissioned",
 		"Keep it running until its replicas have moved. 'nereid node decommission ADDRESS' shows the progress.",
-		func(m MemberStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount > 0 },
+		func(m NodeStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount > 0 },
 	},
 	{
 		"node_decommissioned", SeverityWarning, "decommissioned and empty",
 		"Stop the node process. It then leaves this list.",
-		func(m MemberStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount == 0 },
+		func(m NodeStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount == 0 },
 	},
 }
 
@@ -205,7 +205,7 @@ func findProblems(status *Status) []Problem {
 	problems = append(problems, findFencedStores(status)...)
 	problems = append(problems, findOverloadedNodes(status)...)
 	for _, check := range nodeChecks {
-		isAffected := func(m MemberStatus) bool { return check.isAffected(m) && !status.isFenced(m.ID) }
+		isAffected := func(m NodeStatus) bool { return check.isAffected(m) && !status.isFenced(m.ID) }
 		problems = append(problems, check.buildProblems(status, listAddresses(status, isAffected))...)
 	}
 	problems = append(problems, findUnderReplicatedRanges(status)...)
@@ -234,15 +234,15 @@ func findUnavailableRanges(status *Status) []Problem {
 	if status.UnavailableRangeCount == 0 {
 		return []Problem{}
 	}
-	members, isNeeded := status.indexNodes(), map[ID]bool{}
+	nodes, isNeeded := status.indexNodes(), map[ID]bool{}
 	for _, r := range status.Ranges {
-		if r.Leader == 0 && !r.HasMajority(func(voter ID) bool { return members[voter].IsVoting() }) {
+		if r.Leader == 0 && !r.HasMajority(func(voter ID) bool { return nodes[voter].IsVoting() }) {
 			for _, voter := range r.Voters {
-				isNeeded[voter] = !members[voter].IsVoting()
+				isNeeded[voter] = !nodes[voter].IsVoting()
 			}
 		}
 	}
-	addresses := listAddresses(status, func(m MemberStatus) bool { return isNeeded[m.ID] })
+	addresses := listAddresses(status, func(m NodeStatus) bool { return isNeeded[m.ID] })
 	action := "An election takes a few seconds. If this persists, check the network between the nodes, and their logs."
 	if len(status.Overloads) > 0 {
 		action = "Elections take longer on overloaded nodes. Lower the load, or add nodes."
@@ -257,24 +257,24 @@ func findUnavailableRanges(status *Status) []Problem {
 	return []Problem{{"ranges_unavailable", SeverityCritical, summary, action, addresses}}
 }
 
-func countVoters(r RangeStatus, members map[ID]MemberStatus, isCounted func(MemberStatus) bool) (count int) {
+func countVoters(r RangeStatus, nodes map[ID]NodeStatus, isCounted func(NodeStatus) bool) (count int) {
 	for _, voter := range r.Voters {
-		if isCounted(members[voter]) {
+		if isCounted(nodes[voter]) {
 			count++
 		}
 	}
 	return count
 }
 
-func countLiveVoters(r RangeStatus, members map[ID]MemberStatus) int {
-	return countVoters(r, members, MemberStatus.IsVoting)
+func countLiveVoters(r RangeStatus, nodes map[ID]NodeStatus) int {
+	return countVoters(r, nodes, NodeStatus.IsVoting)
 }
 
-func listAddresses(status *Status, isListed func(MemberStatus) bool) []string {
+func listAddresses(status *Status, isListed func(NodeStatus) bool) []string {
 	addresses := []string{}
-	for _, member := range status.Nodes {
-		if isListed(member) {
-			addresses = append(addresses, member.Address)
+	for _, node := range status.Nodes {
+		if isListed(node) {
+			addresses = append(addresses, node.Address)
 		}
 	}
 	return addresses

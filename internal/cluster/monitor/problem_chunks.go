@@ -57,11 +57,11 @@ func findSealedRanges(status *Status) []Problem {
 
 // isRewriteBlocked reports whether gossip.Directory.CanCopyChunks is false for any group.
 func isRewriteBlocked(status *Status) bool {
-	members := status.indexNodes()
-	lacksMargin := func(m MemberStatus) bool {
+	nodes := status.indexNodes()
+	lacksMargin := func(m NodeStatus) bool {
 		return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes < capacity.GetCopyMarginBytes(m.CapacityBytes)
 	}
 	return status.LacksSpaceForCopies || slices.ContainsFunc(status.Ranges, func(r RangeStatus) bool {
-		return wire.GetSpace(uint64(r.FirstGroup)) == wire.SpaceReplicated && countVoters(r, members, lacksMargin) > 0
+		return wire.GetSpace(uint64(r.FirstGroup)) == wire.SpaceReplicated && countVoters(r, nodes, lacksMargin) > 0
 	})
 }

@@ -14,11 +14,11 @@ const minDomainCount = 3
 // findFailedDomains reports the domains of several nodes in which no node is live, because that points to one cause.
 func findFailedDomains(status *Status) []Problem {
 	downCounts, hasLiveNode := map[string]int{}, map[string]bool{}
-	for _, member := range status.Nodes {
-		if member.IsLive() {
-			hasLiveNode[member.FailureDomain] = true
-		} else if member.Mode == "serving" {
-			downCounts[member.FailureDomain]++
+	for _, node := range status.Nodes {
+		if node.IsLive() {
+			hasLiveNode[node.FailureDomain] = true
+		} else if node.Mode == "serving" {
+			downCounts[node.FailureDomain]++
 		}
 	}
 	maps.DeleteFunc(downCounts, func(domain string, downCount int) bool { return downCount < 2 || hasLiveNode[domain] })
@@ -29,19 +29,19 @@ func findFailedDomains(status *Status) []Problem {
 		"failure_domain_down", SeverityError,
 		fmt.Sprintf("%s with no live node: %s", FormatCount(len(downCounts), "failure domain"), formatNames(slices.Sorted(maps.Keys(downCounts)))),
 		"Check what its nodes share, such as power or a switch.",
-		listAddresses(status, func(m MemberStatus) bool { return downCounts[m.FailureDomain] > 0 }),
+		listAddresses(status, func(m NodeStatus) bool { return downCounts[m.FailureDomain] > 0 }),
 	}}
 }
 
 // findSharedDomains reports the ranges that the failure of one domain would stop. That is an error if the
 // cluster has enough domains to prevent it. With fewer it is a warning, because no repair can end it.
 func findSharedDomains(status *Status) []Problem {
-	members, isCritical, rangeCount := status.indexNodes(), map[string]bool{}, 0
+	nodes, isCritical, rangeCount := status.indexNodes(), map[string]bool{}, 0
 	for _, r := range status.Ranges {
 		r.Voters = slices.DeleteFunc(slices.Clone(r.Voters), func(voter ID) bool { return slices.Contains(r.OutgoingVoters, voter) })
 		for _, voter := range r.Voters {
-			domain := members[voter].FailureDomain
-			if count := countVoters(r, members, func(m MemberStatus) bool { return m.FailureDomain == domain }); domain != "" && count > 1 && count > quorum.GetToleratedFailureCount(len(r.Voters)) {
+			domain := nodes[voter].FailureDomain
+			if count := countVoters(r, nodes, func(m NodeStatus) bool { return m.FailureDomain == domain }); domain != "" && count > 1 && count > quorum.GetToleratedFailureCount(len(r.Voters)) {
 				isCritical[domain] = true
 				rangeCount++
 				break
@@ -52,9 +52,9 @@ func findSharedDomains(status *Status) []Problem {
 		return nil
 	}
 	isUsable := map[string]bool{}
-	for _, member := range status.Nodes {
-		if canReceiveReplica(member, 0) {
-			isUsable[member.FailureDomain] = true
+	for _, node := range status.Nodes {
+		if canReceiveReplica(node, 0) {
+			isUsable[node.FailureDomain] = true
 		}
 	}
 	severity, action := SeverityError, "The replicas move apart by themselves, as far as the other domains have space. Stop none of these domains until then."

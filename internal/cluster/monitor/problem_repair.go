@@ -14,9 +14,9 @@ import (
 
 // findUnderReplicatedRanges tells whether the repair is blocked, is running, or waits for the repair delay.
 func findUnderReplicatedRanges(status *Status) []Problem {
-	members := status.indexNodes()
-	targets := slices.DeleteFunc(slices.Clone(status.Nodes), func(m MemberStatus) bool { return !canReceiveReplica(m, 0) })
-	slices.SortFunc(targets, func(a, b MemberStatus) int { return cmp.Compare(b.AvailableBytes, a.AvailableBytes) })
+	nodes := status.indexNodes()
+	targets := slices.DeleteFunc(slices.Clone(status.Nodes), func(m NodeStatus) bool { return !canReceiveReplica(m, 0) })
+	slices.SortFunc(targets, func(a, b NodeStatus) int { return cmp.Compare(b.AvailableBytes, a.AvailableBytes) })
 	lacksRewriteSpace := isRewriteBlocked(status)
 	var rangeCount, blockedCount, waitingCount int
 	for _, r := range status.Ranges {
@@ -24,8 +24,8 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 			continue
 		}
 		// No repair begins for a live node, whose own problem says what to do.
-		if countVoters(r, members, MemberStatus.IsLive) == len(r.Voters) &&
-			countVoters(r, members, func(m MemberStatus) bool { return m.IsWaitingForPeers || m.IsDisconnected || m.LacksReplicaSpace }) > 0 {
+		if countVoters(r, nodes, NodeStatus.IsLive) == len(r.Voters) &&
+			countVoters(r, nodes, func(m NodeStatus) bool { return m.IsWaitingForPeers || m.IsDisconnected || m.LacksReplicaSpace }) > 0 {
 			continue
 		}
 		rangeCount++
@@ -33,13 +33,13 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 			blockedCount++
 		}
 		// A range that already has its new member needs no further node, and no further space. A sealed one is rewritten instead.
-		if r.IsSealed || len(r.OutgoingVoters) > 0 || slices.ContainsFunc(r.Learners, func(learner ID) bool { return members[learner].IsLive() }) {
+		if r.IsSealed || len(r.OutgoingVoters) > 0 || slices.ContainsFunc(r.Learners, func(learner ID) bool { return nodes[learner].IsLive() }) {
 			continue
 		}
-		targetIndex := slices.IndexFunc(targets, func(m MemberStatus) bool { return !slices.Contains(r.Voters, m.ID) })
+		targetIndex := slices.IndexFunc(targets, func(m NodeStatus) bool { return !slices.Contains(r.Voters, m.ID) })
 		if targetIndex < 0 || !canReceiveReplica(targets[targetIndex], r.SizeBytes) {
 			blockedCount++
-		} else if count := countVoters(r, members, isExpectedToReturn); count > 0 && count+countLiveVoters(r, members) == len(r.Voters) {
+		} else if count := countVoters(r, nodes, isExpectedToReturn); count > 0 && count+countLiveVoters(r, nodes) == len(r.Voters) {
 			waitingCount++
 		}
 	}
@@ -51,7 +51,7 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 	case blockedCount+waitingCount < rangeCount:
 	case waitingCount > 0:
 		action = "Start the nodes that are down, or wait for the repair, which begins after " + status.formatRepairDelay()
-		if slices.ContainsFunc(status.Nodes, func(m MemberStatus) bool { return isExpectedToReturn(m) && m.Mode == "drained" }) {
+		if slices.ContainsFunc(status.Nodes, func(m NodeStatus) bool { return isExpectedToReturn(m) && m.Mode == "drained" }) {
 			action += fmt.Sprintf(", and for a drained node after at least %v", gossip.DrainedLossTimeout)
 		}
 		action += "."
@@ -67,18 +67,18 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 
 // describeRebuild returns the sentence that announces the rebuild of a down node's replicas, or "" if there can be none.
 func (s *Status) describeRebuild() string {
-	targets := listAddresses(s, func(m MemberStatus) bool { return canReceiveReplica(m, 0) })
+	targets := listAddresses(s, func(m NodeStatus) bool { return canReceiveReplica(m, 0) })
 	if s.UnavailableRangeCount > 0 || len(targets) < capacity.ReplicaCount {
 		return ""
 	}
 	return fmt.Sprintf(" After %s its replicas are rebuilt on other nodes.", s.formatRepairDelay())
 }
 
-func canReceiveReplica(m MemberStatus, sizeBytes int64) bool {
+func canReceiveReplica(m NodeStatus, sizeBytes int64) bool {
 	return m.IsLive() && m.Mode == "serving" && capacity.HasSpaceForReplica(int64(m.AvailableBytes), sizeBytes)
 }
 
-func isExpectedToReturn(m MemberStatus) bool {
+func isExpectedToReturn(m NodeStatus) bool {
 	return m.Liveness == gossip.Unreachable.String() && m.Mode != "decommissioned"
 }
 

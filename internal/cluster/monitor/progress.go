@@ -28,10 +28,10 @@ func buildScrubProgress(scrub *wire.ScrubProgress) Progress {
 
 // sumScrubs gives the remaining time of the slowest node, because no other can do its work.
 func (s *Status) sumScrubs() (sum Progress) {
-	for _, member := range s.Nodes {
-		sum.BytesPerSecond += member.Scrub.BytesPerSecond
-		sum.RemainingBytes += member.Scrub.RemainingBytes
-		sum.RemainingSeconds = max(sum.RemainingSeconds, member.Scrub.RemainingSeconds)
+	for _, node := range s.Nodes {
+		sum.BytesPerSecond += node.Scrub.BytesPerSecond
+		sum.RemainingBytes += node.Scrub.RemainingBytes
+		sum.RemainingSeconds = max(sum.RemainingSeconds, node.Scrub.RemainingSeconds)
 	}
 	return sum
 }
@@ -40,16 +40,16 @@ func (s *Status) sumScrubs() (sum Progress) {
 func (s *Status) estimateCopyProgress() Progress {
 	var bytesPerSecond float64
 	var remainingBytes int64
-	members := s.indexNodes()
-	for _, member := range s.Nodes {
-		bytesPerSecond += member.BackfillBytesPerSecond
+	nodes := s.indexNodes()
+	for _, node := range s.Nodes {
+		bytesPerSecond += node.BackfillBytesPerSecond
 	}
 	for _, r := range s.Ranges {
 		if !wire.GetSpace(uint64(r.FirstGroup)).HoldsPayloads() {
 			continue
 		}
 		leavingVoters := slices.DeleteFunc(slices.Clone(r.Voters), func(voter ID) bool {
-			return members[voter].Mode != "decommissioned" && members[voter].Liveness != gossip.Lost.String()
+			return nodes[voter].Mode != "decommissioned" && nodes[voter].Liveness != gossip.Lost.String()
 		})
 		remainingBytes += r.SizeBytes * int64(max(len(leavingVoters), len(r.Learners)))
 	}

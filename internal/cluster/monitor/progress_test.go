@@ -10,7 +10,7 @@ import (
 
 func TestCopyProgressCountsLostVotersAndMoves(t *testing.T) {
 	status := &Status{Observation: Observation{
-		Nodes: []MemberStatus{{ID: 1, BackfillBytesPerSecond: 4}, {ID: 2, BackfillBytesPerSecond: 6}, {ID: 3, Liveness: "lost"}, {ID: 4, Liveness: "unreachable"}},
+		Nodes: []NodeStatus{{ID: 1, BackfillBytesPerSecond: 4}, {ID: 2, BackfillBytesPerSecond: 6}, {ID: 3, Liveness: "lost"}, {ID: 4, Liveness: "unreachable"}},
 		Ranges: []RangeStatus{
 			{FirstGroup: ID(wire.FirstDataGroup), SizeBytes: 100, Voters: []ID{1, 3}, Learners: []ID{2}},
 			{FirstGroup: ID(wire.FirstDataGroup), SizeBytes: 200, Voters: []ID{1, 3}},
@@ -22,6 +22,6 @@ func TestCopyProgressCountsLostVotersAndMoves(t *testing.T) {
 }
 
 func TestScrubEndsWithItsSlowestNode(t *testing.T) {
-	status := &Status{Observation: Observation{Nodes: []MemberStatus{{Scrub: buildProgress(1, 100)}, {Scrub: buildProgress(10, 100)}, {}}}}
+	status := &Status{Observation: Observation{Nodes: []NodeStatus{{Scrub: buildProgress(1, 100)}, {Scrub: buildProgress(10, 100)}, {}}}}
 	assert.Equal(t, Progress{11, 200, 100}, status.sumScrubs())
 }

@@ -38,7 +38,7 @@ func TestNewDiskDoesNotAnswerForTheFormerOne(t *testing.T) {
 		// The reporting node has not yet heard of the replacement.
 		cluster.Network.Partition([]string{"node0"}, cluster.ListAddresses()[1:])
 		replaceDisk(cluster, 4)
-		cluster.WaitUntil("the new node has joined", func() bool { return cluster.GetNode(4).GetDirectory() != nil })
+		cluster.WaitUntil("the new node has joined", func() bool { return cluster.GetNode(4).GetGossipCache() != nil })
 		status, err := monitor.GetStatus(t.Context(), cluster.Admin, []string{"node0"})
 		require.NoError(t, err)
 		assert.Contains(t, findProblem(status, "node_down").Addresses, "node4")
@@ -86,7 +86,7 @@ func TestCutLinksAreReportedAlthoughGossipPassesThroughOtherNodes(t *testing.T) 
 func TestNodeIsReportedLostAtAnAddressThatWasOnceDecommissioned(t *testing.T) {
 	runWithCluster(t, testcluster.Config{NodeCount: 4, RunsPlacement: true}, func(t *testing.T, cluster *testcluster.Cluster) {
 		former := cluster.GetNode(3)
-		former.GetDirectory().MergeMode(former.GetID(), &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: gossip.ComputeModeVersion(0)})
+		former.GetGossipCache().MergeMode(former.GetID(), &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: gossip.ComputeModeVersion(0)})
 		waitForProblem(t, cluster, "node_decommissioned")
 		replaceDisk(cluster, 3)
 		time.Sleep(30 * time.Second)

@@ -39,10 +39,10 @@ func TestVoterWithoutSpaceToCatchUpCountsAsMissing(t *testing.T) {
 				}
 			}}
 			runWithCluster(t, config, func(t *testing.T, cluster *testcluster.Cluster) {
-				waitForStatus := func(description string, condition func(*monitor.Status) bool) {
+				waitForStatus := func(description string, health func(*monitor.Status) bool) {
 					cluster.WaitUntil(description, func() bool {
 						time.Sleep(time.Second)
-						return condition(getStatus(t, cluster))
+						return health(getStatus(t, cluster))
 					})
 				}
 				client, value := cluster.NewClient(), &wire.Value{Data: make([]byte, 100_000)}

@@ -102,7 +102,7 @@ func TestUsedSpaceSurvivesTheLossOfNodes(t *testing.T) {
 				}
 				time.Sleep(30 * time.Second)
 				status := getStatus(t, cluster)
-				require.False(t, slices.ContainsFunc(status.Nodes, func(m monitor.MemberStatus) bool { return m.Liveness == "unreachable" }))
+				require.False(t, slices.ContainsFunc(status.Nodes, func(m monitor.NodeStatus) bool { return m.Liveness == "unreachable" }))
 				assert.InEpsilon(t, expectedBytes, status.FileSpace.UsedBytes, 0.1)
 			})
 		})

@@ -85,14 +85,14 @@ func (s *Status) lacksOnlyLeaders() bool {
 }
 
 func (s *Status) hasDisconnectedNode() bool {
-	return slices.ContainsFunc(s.Nodes, func(m MemberStatus) bool { return m.IsDisconnected })
+	return slices.ContainsFunc(s.Nodes, func(m NodeStatus) bool { return m.IsDisconnected })
 }
 
 // Diagnose takes the ownership of observed.
 func Diagnose(observed Observation) *Status {
 	for index := range observed.Nodes {
-		member := &observed.Nodes[index]
-		member.Address, member.FailureDomain, member.Version = QuoteName(member.Address), QuoteName(member.FailureDomain), QuoteName(member.Version)
+		node := &observed.Nodes[index]
+		node.Address, node.FailureDomain, node.Version = QuoteName(node.Address), QuoteName(node.FailureDomain), QuoteName(node.Version)
 	}
 	for index, address := range observed.LostAddresses {
 		observed.LostAddresses[index] = QuoteName(address)
@@ -107,25 +107,25 @@ func Diagnose(observed Observation) *Status {
 }
 
 // indexNodes returns s.Nodes by ID.
-func (s *Status) indexNodes() map[ID]MemberStatus {
-	members := map[ID]MemberStatus{}
-	for _, member := range s.Nodes {
-		members[member.ID] = member
+func (s *Status) indexNodes() map[ID]NodeStatus {
+	nodes := map[ID]NodeStatus{}
+	for _, node := range s.Nodes {
+		nodes[node.ID] = node
 	}
-	return members
+	return nodes
 }
 
 func (s *Status) describeRepair() (repair Repair) {
-	members, repairs, moves := s.indexNodes(), []Copy{}, []Copy{}
+	nodes, repairs, moves := s.indexNodes(), []Copy{}, []Copy{}
 	for _, r := range s.Ranges {
 		if r.IsUnderReplicated {
 			repair.UnderReplicatedBytes += r.SizeBytes
 		}
 		for _, learner := range r.Learners {
-			if !members[learner].IsLive() || r.Leader == 0 {
+			if !nodes[learner].IsLive() || r.Leader == 0 {
 				continue
 			}
-			replicaCopy := Copy{r.ID, r.SizeBytes, members[r.Leader].Address, members[learner].Address, r.IsUnderReplicated}
+			replicaCopy := Copy{r.ID, r.SizeBytes, nodes[r.Leader].Address, nodes[learner].Address, r.IsUnderReplicated}
 			if replicaCopy.IsRepair {
 				repairs = append(repairs, replicaCopy)
 			} else {

@@ -15,7 +15,7 @@ import (
 func buildCluster(nodeCount, rangeCount int) Observation {
 	status := Observation{RepairDelaySeconds: 90}
 	for index := range nodeCount {
-		status.Nodes = append(status.Nodes, MemberStatus{
+		status.Nodes = append(status.Nodes, NodeStatus{
 			ID: ID(index + 1), Address: fmt.Sprintf("host%d:7400", index), Liveness: "live", Mode: "serving",
 			ReplicaCount: 1, FailureDomain: fmt.Sprint("host", index), CapacityBytes: 1000 << 20, AvailableBytes: 500 << 20, HasAnswered: true,
 		})

@@ -38,9 +38,9 @@ func CountUnavailableRanges(ctx context.Context, client *rpc.Client, address str
 
 // ListLiveNodes returns the live members of a view, and their addresses in the same order.
 func ListLiveNodes(response *wire.ClusterStatusResponse) (nodes []*wire.NodeRecord, addresses []string) {
-	for _, member := range response.GetMembers() {
-		if gossip.Liveness(member.Liveness) == gossip.Live {
-			nodes, addresses = append(nodes, member.Record), append(addresses, member.Record.Address)
+	for _, node := range response.GetNodes() {
+		if gossip.Liveness(node.Liveness) == gossip.Live {
+			nodes, addresses = append(nodes, node.Record), append(addresses, node.Record.Address)
 		}
 	}
 	return nodes, addresses
@@ -53,17 +53,17 @@ func chooseReportingNode(ctx context.Context, client *rpc.Client, addresses []st
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	conditions, results := make([]wire.ConditionResponse, len(addresses)), make([]chan error, len(addresses))
+	healthReports, results := make([]wire.NodeHealthResponse, len(addresses)), make([]chan error, len(addresses))
 	for index, address := range addresses {
 		results[index] = make(chan error, 1)
-		calls.Go(func() { results[index] <- callNode(ctx, client, address, MethodGetCondition, nil, &conditions[index]) })
+		calls.Go(func() { results[index] <- callNode(ctx, client, address, MethodGetHealth, nil, &healthReports[index]) })
 	}
 
 	const maxListedErrorCount = 5
 	errs, fallbackAddress := []error{fmt.Errorf("none of %d nodes returned a status: check that they run and are reachable, or name others with --addresses", len(addresses))}, ""
 	for index, address := range addresses {
 		switch err := <-results[index]; {
-		case err == nil && conditions[index].SeesMajority:
+		case err == nil && healthReports[index].SeesMajority:
 			return address, nil
 		case err == nil && fallbackAddress == "":
 			fallbackAddress = address

@@ -14,8 +14,8 @@ func (i *instance) openEndpoints() (err error) {
 	config := i.config
 	serverConfig := rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, Credential: config.Credential, Logger: config.Logger}
 	serverConfig.IsStalled = func() bool {
-		m := i.member.Load()
-		return m != nil && (m.store.GetHost().IsStalled() || m.directory.HasMissedRecovery())
+		m := i.services.Load()
+		return m != nil && (m.store.GetHost().IsStalled() || m.gossip.HasMissedRecovery())
 	}
 	serverConfig.AnswerGreeting = i.greeter.AnswerGreeting
 	if err := i.openClient(i.greeter.GreetServer); err != nil {
@@ -47,7 +47,7 @@ func (i *instance) openClient(greet func(rpc.Exchange) error) (err error) {
 			Logger:                config.Logger,
 			OnRevoked:             i.fail,
 			ListLiveAddresses:     i.listLiveAddresses,
-			ListRetainedAddresses: func() []string { return i.listMemberAddresses(gossip.Member.IsRetained) },
+			ListRetainedAddresses: func() []string { return i.listNodeAddresses(gossip.Node.IsRetained) },
 		})
 		if err != nil {
 			return err
@@ -68,19 +68,19 @@ func (i *instance) getManifest() *wire.ClusterManifest {
 
 // listPeerAddresses returns the addresses of the other members, whatever their liveness.
 func (i *instance) listPeerAddresses() []string {
-	return i.listMemberAddresses(func(member gossip.Member) bool { return member.Record.NodeId != i.self.NodeId })
+	return i.listNodeAddresses(func(member gossip.Node) bool { return member.Record.NodeId != i.self.NodeId })
 }
 
 func (i *instance) listLiveAddresses() []string {
-	return i.listMemberAddresses(func(member gossip.Member) bool { return member.Liveness == gossip.Live })
+	return i.listNodeAddresses(func(member gossip.Node) bool { return member.Liveness == gossip.Live })
 }
 
-func (i *instance) listMemberAddresses(isSelected func(gossip.Member) bool) (addresses []string) {
-	m := i.member.Load()
+func (i *instance) listNodeAddresses(isSelected func(gossip.Node) bool) (addresses []string) {
+	m := i.services.Load()
 	if m == nil {
 		return nil
 	}
-	for _, member := range m.directory.ListMembers() {
+	for _, member := range m.gossip.ListNodes() {
 		if isSelected(member) {
 			addresses = append(addresses, member.Record.Address)
 		}

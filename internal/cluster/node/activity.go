@@ -24,7 +24,7 @@ const (
 // handleMeasureActivity subtracts the counters at the start of the call from those at its
 // end, so the node keeps no state for an observer and does no work without one.
 func (i *instance) handleMeasureActivity(ctx context.Context, request *wire.ActivityRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	m, duration := i.member.Load(), time.Duration(request.DurationNanoseconds)
+	m, duration := i.services.Load(), time.Duration(request.DurationNanoseconds)
 	if m == nil {
 		return nil, nil, errNotMember
 	}

@@ -23,9 +23,9 @@ type chunkCount struct {
 	scanTime         time.Time
 }
 
-func (m *member) getLiveness() map[uint64]bool {
+func (m *services) getLiveness() map[uint64]bool {
 	isLive := map[uint64]bool{}
-	for _, member := range m.directory.ListMembers() {
+	for _, member := range m.gossip.ListNodes() {
 		isLive[member.Record.NodeId] = member.Liveness == gossip.Live
 	}
 	return isLive
@@ -33,7 +33,7 @@ func (m *member) getLiveness() map[uint64]bool {
 
 // listDegradedChunks returns, by range ID, what this node lacks as a voter, and what the absent voters of its ranges hold.
 // Only the first live voter of a range reports the latter.
-func (m *member) listDegradedChunks() map[uint64]*wire.PayloadBacklog {
+func (m *services) listDegradedChunks() map[uint64]*wire.PayloadBacklog {
 	payloads, isLive := m.store.GetPayloadServer(), m.getLiveness()
 	backlogs, entries := payloads.GetBacklog(), map[uint64]chunkCount{}
 	m.chunkCounts.mutex.Lock()
@@ -69,7 +69,7 @@ func (m *member) listDegradedChunks() map[uint64]*wire.PayloadBacklog {
 }
 
 // visitReplicaSizes is gossip.Config.ReplicaSizes.
-func (m *member) visitReplicaSizes(visit func(*wire.RangeDescriptor, int64) bool) {
+func (m *services) visitReplicaSizes(visit func(*wire.RangeDescriptor, int64) bool) {
 	for _, local := range m.store.ListRanges() {
 		if !visit(local.Replica.GetDescriptor(), max(local.SizeBytes, 0)) {
 			return

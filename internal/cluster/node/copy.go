@@ -130,7 +130,7 @@ func (d *copyDetector) examineStore(store *identity.Store, recoveredEnd wal.Posi
 		}
 	}
 	if suspicion != "" {
-		if err := store.Suspect(suspicion, listCopiedMembers(d.config, recoveredEnd)); err != nil {
+		if err := store.Suspect(suspicion, listCopiedNodes(d.config, recoveredEnd)); err != nil {
 			return err
 		}
 	}
@@ -150,8 +150,8 @@ func (d *copyDetector) openExternalMarker(record *wire.NodeIdentity) wal.Pending
 	return external.readLastFrame()
 }
 
-// listCopiedMembers returns the nodes in the membership file, unless that file is later than the log, which ends at recoveredEnd.
-func listCopiedMembers(config Config, recoveredEnd wal.Position) []*wire.NodeRecord {
+// listCopiedNodes returns the nodes in the membership file, unless that file is later than the log, which ends at recoveredEnd.
+func listCopiedNodes(config Config, recoveredEnd wal.Position) []*wire.NodeRecord {
 	saved, _ := readMembershipFile(config, getStoreDirectory(config)) // loadMembership reports its loss.
 	if wal.Position(saved.GetLogPosition()) > recoveredEnd {
 		return nil
@@ -200,9 +200,9 @@ func (i *instance) checkFormerAddress() error {
 }
 
 // hasRunningSuccessor reports whether another node answers at the address of nodeID, whose disk has therefore not been put back.
-func (m *member) hasRunningSuccessor(nodeID uint64) bool {
-	former, _ := m.directory.FindMember(nodeID)
-	return slices.ContainsFunc(m.directory.ListMembers(), func(peer gossip.Member) bool {
+func (m *services) hasRunningSuccessor(nodeID uint64) bool {
+	former, _ := m.gossip.FindNode(nodeID)
+	return slices.ContainsFunc(m.gossip.ListNodes(), func(peer gossip.Node) bool {
 		return peer.Liveness == gossip.Live && peer.Record.NodeId != nodeID && peer.Record.Address == former.Record.GetAddress()
 	})
 }

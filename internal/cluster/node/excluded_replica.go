@@ -15,12 +15,12 @@ const exclusionCheckInterval = 10 * time.Second
 //
 // A gossiped route alone never suffices. On a rolled-back disk, a replica that the route
 // excludes can hold writes that its members lack, and those members may hold no newer write counter.
-func (m *member) removeExcludedReplicas(ctx context.Context) {
+func (m *services) removeExcludedReplicas(ctx context.Context) {
 	host := m.store.GetHost()
 	for clock.Sleep(ctx, exclusionCheckInterval) {
 		for _, replica := range host.ListReplicas() {
 			local := replica.GetDescriptor()
-			known := m.directory.FindRoute(local.FirstGroup).GetRange()
+			known := m.gossip.FindRoute(local.FirstGroup).GetRange()
 			if known.GetGeneration() > local.Generation && known.HasNodeMajority(host.RequestDiskConfirmation) && m.hasFormerPeerLeft(ctx, local) {
 				host.ObserveDescriptor(known)
 			}
@@ -30,7 +30,7 @@ func (m *member) removeExcludedReplicas(ctx context.Context) {
 
 // hasFormerPeerLeft reports whether another member of local has left that descriptor on its own disk, or is declared lost.
 // The first has continued the history of this replica, and the handshake has compared its write counter.
-func (m *member) hasFormerPeerLeft(ctx context.Context, local *wire.RangeDescriptor) bool {
+func (m *services) hasFormerPeerLeft(ctx context.Context, local *wire.RangeDescriptor) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return slices.ContainsFunc(local.Replicas, func(peer *wire.ReplicaDescriptor) bool {

@@ -23,10 +23,10 @@ func TestGossipedRouteAloneFreesNoReplica(t *testing.T) {
 			replica.NodeId, replica.ReplicaId = cluster.GetNode(cluster.AddNode()).GetID(), later.NextReplicaId
 			later.NextReplicaId++
 		}
-		cluster.GetNode(3).GetDirectory().InsertRoute(&wire.Route{Range: later})
+		cluster.GetNode(3).GetGossipCache().InsertRoute(&wire.Route{Range: later})
 		time.Sleep(time.Minute)
 		for index := range 3 {
-			require.Equal(t, later.Generation, cluster.GetNode(index).GetDirectory().FindRoute(testGroup).Range.Generation)
+			require.Equal(t, later.Generation, cluster.GetNode(index).GetGossipCache().FindRoute(testGroup).Range.Generation)
 			assert.NotNil(t, cluster.GetStore(index).GetHost().FindReplica(testGroup))
 		}
 	})

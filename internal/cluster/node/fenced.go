@@ -41,7 +41,7 @@ func isProof(failure error) bool {
 // reportProof stops the replicas at once, and ends the instance. saveFence follows.
 func (i *instance) reportProof(proof error) {
 	i.fail(proof)
-	if m := i.member.Load(); m != nil {
+	if m := i.services.Load(); m != nil {
 		m.store.GetHost().Stop(proof)
 	}
 }
@@ -102,7 +102,7 @@ func (i *instance) checkReplacement(membership *wire.ClusterMembership, ranges [
 		return err
 	}
 	var peerAddresses []string
-	for _, peer := range view.Members {
+	for _, peer := range view.Nodes {
 		if peer.Record.NodeId == record.NodeId && gossip.IsDeclaredLost(peer.Record) {
 			return nil // 'nereid node recover' was the operator's command.
 		}

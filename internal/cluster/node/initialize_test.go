@@ -57,7 +57,7 @@ func TestDefaultLayoutIsBalancedAndSpreadsALargeWrite(t *testing.T) {
 				assert.InDelta(t, replicaCount/nodeCount, member.ReplicaCount, 1)
 			}
 
-			routes, isWritten := cluster.GetNode(0).GetDirectory(), map[uint64]bool{}
+			routes, isWritten := cluster.GetNode(0).GetGossipCache(), map[uint64]bool{}
 			for offset := int64(0); offset < 4<<30; offset += schema.StripeSize {
 				isWritten[routes.FindRoute(schema.GetDataGroup(schema.RootInode+1, offset)).Range.RangeId] = true
 			}

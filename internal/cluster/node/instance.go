@@ -86,8 +86,8 @@ type instance struct {
 	installMutex sync.Mutex
 	// installation, if not nil, is closed when installMembership returns. Handshakes wait for it.
 	installation atomic.Pointer[chan struct{}]
-	// member is nil while the node waits for a cluster, and is set once.
-	member atomic.Pointer[member]
+	// services is nil while the node waits for a cluster, and is set once.
+	services atomic.Pointer[services]
 }
 
 func startInstance(config Config) (*instance, error) {
@@ -105,7 +105,7 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	i.self = &wire.NodeRecord{NodeId: i.identity.GetRecord().NodeId, FailureDomain: config.FailureDomain}
-	i.greeter = &identity.Greeter{Store: i.identity, Self: i.self, FindMember: i.findGreetedMember, OnProof: i.reportProof}
+	i.greeter = &identity.Greeter{Store: i.identity, Self: i.self, FindRunningNode: i.findRunningNode, OnProof: i.reportProof}
 	if err := i.openEndpoints(); err != nil {
 		return err
 	}
@@ -239,7 +239,7 @@ func (i *instance) close() error {
 		i.server.Close()
 	}
 	i.tasks.Wait()
-	if member := i.member.Load(); member != nil {
+	if member := i.services.Load(); member != nil {
 		member.close()
 	}
 	if i.client != nil {

@@ -17,7 +17,7 @@ const joinInterval = 500 * time.Millisecond
 // joinCluster asks for a membership until the node has one. Besides the join addresses it asks the nodes of
 // retired, which may be nil, and nodes from the registry, which the peers restore on a node that has lost its disk.
 func (i *instance) joinCluster(retired *wire.ClusterMembership) {
-	for isFirstRound := true; i.member.Load() == nil && (len(i.config.JoinAddresses) > 0 || retired != nil || i.access != nil); isFirstRound = false {
+	for isFirstRound := true; i.services.Load() == nil && (len(i.config.JoinAddresses) > 0 || retired != nil || i.access != nil); isFirstRound = false {
 		addresses := slices.Concat(i.config.JoinAddresses, sampleAddresses(nil, retired))
 		if i.access != nil {
 			addresses = slices.Concat(addresses, i.access.SamplePeers(1))
@@ -43,7 +43,7 @@ func (i *instance) requestMembership(addresses []string, logsErrors bool) error 
 		if err == nil && description.Membership != nil && !description.DefersJoins {
 			err = i.installMembership(description.Membership)
 		}
-		if i.member.Load() != nil {
+		if i.services.Load() != nil {
 			return nil
 		}
 		if errors.Is(err, rpc.ErrHandshake) && slices.Contains(i.config.JoinAddresses, address) && !errors.Is(err, access.ErrServerRevoked) {

@@ -19,9 +19,9 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	}
 	i.installMutex.Unlock()
 
-	m := i.member.Load()
+	m := i.services.Load()
 	isServing := isOpen && m != nil
-	w.WriteCondition("node_is_member", "Whether the node runs as a member of a cluster.", isServing)
+	w.WriteBool("node_is_member", "Whether the node runs as a member of a cluster.", isServing)
 	if !isServing {
 		return
 	}
@@ -29,7 +29,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	i.client.WriteMetrics(w)
 	i.engine.WriteMetrics(w)
 	m.store.GetPayloadServer().WriteMetrics(w)
-	w.WriteCondition("drive_stalled", "Whether a request to the drive of the file bytes has waited for 10 s.", i.payloads.IsDriveStalled())
+	w.WriteBool("drive_stalled", "Whether a request to the drive of the file bytes has waited for 10 s.", i.payloads.IsDriveStalled())
 	m.store.WriteMetrics(w)
 	m.store.GetHost().WriteMetrics(w)
 	m.placementMetrics.WriteMetrics(w)
@@ -40,7 +40,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	m.writeUsageMetrics(w)
 }
 
-func (m *member) writeChunkMetrics(w metrics.Writer) {
+func (m *services) writeChunkMetrics(w metrics.Writer) {
 	chunks := monitor.ChunkStatus{SpareCount: new(capacity.ReplicaCount - 1)}
 	for _, backlog := range m.listDegradedChunks() {
 		chunks.AddChunks(monitor.BuildChunkStatus(backlog))
@@ -50,10 +50,10 @@ func (m *member) writeChunkMetrics(w metrics.Writer) {
 }
 
 // writeReplicaMetrics visits only the local replicas, so its cost does not grow with the cluster.
-func (m *member) writeReplicaMetrics(w metrics.Writer) {
+func (m *services) writeReplicaMetrics(w metrics.Writer) {
 	var nodeCounts [gossip.Lost + 1]int
 	isLive := m.getLiveness()
-	for _, member := range m.directory.ListMembers() {
+	for _, member := range m.gossip.ListNodes() {
 		nodeCounts[member.Liveness]++
 	}
 	for liveness, count := range nodeCounts {
@@ -81,7 +81,7 @@ func (m *member) writeReplicaMetrics(w metrics.Writer) {
 	w.WriteGauge("replicas", "Replicas on the node.", float64(len(replicas)))
 	w.WriteGauge("replicas_unavailable", "Replicas on the node whose range has no live leader or no live majority.", unavailableCount)
 	var routedUnavailableCount float64
-	for _, route := range m.directory.ListRoutes() {
+	for _, route := range m.gossip.ListRoutes() {
 		if !monitor.AssessRange(route, isLive).IsAvailable {
 			routedUnavailableCount++
 		}

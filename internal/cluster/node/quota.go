@@ -14,7 +14,7 @@ import (
 
 var methodCollectUsage = rpc.Method{ID: 120, Name: "collect usage", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 
-func (i *instance) runQuotaCoordinator(m *member) {
+func (i *instance) runQuotaCoordinator(m *services) {
 	collectUsage := func(ctx context.Context, address string, request *wire.CollectUsageRequest) (*wire.CollectUsageResponse, error) {
 		response := &wire.CollectUsageResponse{}
 		if err := callNode(ctx, i.client, address, methodCollectUsage, request, response); err != nil {
@@ -34,19 +34,19 @@ func (i *instance) runQuotaCoordinator(m *member) {
 }
 
 func (i *instance) handleCollectUsage(_ context.Context, request *wire.CollectUsageRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	m := i.member.Load()
+	m := i.services.Load()
 	if m == nil {
 		return nil, nil, i.describeAbsence()
 	}
 	if request.InodeCount != 0 {
-		m.directory.SetInodeCount(request.InodeCount)
+		m.gossip.SetInodeCount(request.InodeCount)
 	}
 	reports, err := m.store.ListUsageReports(request.KnownTimestamps)
 	return &wire.CollectUsageResponse{Reports: reports}, nil, err
 }
 
 // writeUsageMetrics writes zeros and no project unless the node coordinates the quotas, so a maximum over the nodes describes the cluster.
-func (m *member) writeUsageMetrics(w metrics.Writer) {
+func (m *services) writeUsageMetrics(w metrics.Writer) {
 	usage := monitor.BuildUsageStatus(m.quotas.GetSummary())
 	w.WriteGauge("usage_bytes", "Bytes of files without holes, redundancy and snapshots, on the node that coordinates the quotas.", float64(usage.ByteCount))
 	w.WriteGauge("usage_inodes", "Inodes, on the node that coordinates the quotas.", float64(usage.InodeCount))

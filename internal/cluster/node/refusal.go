@@ -16,7 +16,7 @@ const refusalReportDuration = 10 * time.Second
 
 // recordRefusedWrite also counts an error, because no request to a range fails in that case.
 func (i *instance) recordRefusedWrite() {
-	if m := i.member.Load(); m != nil {
+	if m := i.services.Load(); m != nil {
 		m.refusalTime.Store(new(time.Now()))
 		m.store.GetRequestMetrics().Operations[kvserver.KindWriteChunk].ErrorCount.Add(1)
 	}
@@ -27,7 +27,7 @@ func (i *instance) handleReportRefusal(context.Context, *wire.SpaceRequest, *buf
 	return nil, nil, nil
 }
 
-func (m *member) hasRefusedWrite() bool {
+func (m *services) hasRefusedWrite() bool {
 	refusalTime := m.refusalTime.Load()
 	return refusalTime != nil && time.Since(*refusalTime) < refusalReportDuration
 }

@@ -296,7 +296,7 @@ func (r *restoreRun) addLaterNodes() {
 	case successorNodes:
 		for _, index := range founders {
 			successor := cluster.GetNode(replaceReplicas(cluster, index))
-			successor.GetDirectory().MergeMode(cluster.GetNode(index).GetID(), &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: 1})
+			successor.GetGossipCache().MergeMode(cluster.GetNode(index).GetID(), &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: 1})
 		}
 		cluster.AddNode()
 	}

@@ -83,7 +83,7 @@ func TestBackupThatRunsAtOtherAddressesStopsNoOriginal(t *testing.T) {
 		visitIndexes(cluster.RestartNode, 0, 1, 2)
 		time.Sleep(30 * time.Second)
 		requireSameStores()
-		for _, member := range cluster.GetNode(0).GetDirectory().ListMembers() {
+		for _, member := range cluster.GetNode(0).GetGossipCache().ListNodes() {
 			assert.NotContains(t, addresses, member.Record.Address)
 		}
 		putValue(t, cluster.NewClient(), "saved")
@@ -145,7 +145,7 @@ func TestCopyAtAnotherAddressDoesNotJoinWhileItsOriginalIsDown(t *testing.T) {
 					time.Sleep(time.Minute)
 					require.Equal(t, identity.Fenced, getStoreState(t, copied))
 					require.NoError(t, copied.Close())
-					require.Len(t, cluster.GetNode(1).GetDirectory().ListMembers(), 3)
+					require.Len(t, cluster.GetNode(1).GetGossipCache().ListNodes(), 3)
 				}
 				cluster.RestartNode(0)
 				cluster.TransferLeadership(testGroup, 0)
@@ -163,7 +163,7 @@ func TestBackupOfALostNodeJoinsAtAnotherAddress(t *testing.T) {
 		cluster.RestartNode(0)
 		time.Sleep(5 * time.Second)
 		cluster.StopNode(0)
-		require.NoError(t, cluster.GetNode(1).GetDirectory().DeclareLost([]uint64{nodeID}))
+		require.NoError(t, cluster.GetNode(1).GetGossipCache().DeclareLost([]uint64{nodeID}))
 		copied, err := startUnmanagedNode(cluster, backup, "copy")
 		require.NoError(t, err)
 		time.Sleep(10 * time.Second)
@@ -331,7 +331,7 @@ func TestResetJoinsANodeWhosePeersWereAllReplaced(t *testing.T) {
 			cluster.WipeDisk(index)
 			cluster.RestartNode(index)
 			cluster.WaitUntil("the disk is replaced", func() bool {
-				return !slices.ContainsFunc(cluster.GetNode(0).GetDirectory().ListRoutes(), func(route *wire.Route) bool { return route.Range.FindReplica(formerID) != nil })
+				return !slices.ContainsFunc(cluster.GetNode(0).GetGossipCache().ListRoutes(), func(route *wire.Route) bool { return route.Range.FindReplica(formerID) != nil })
 			})
 		}, 1, 2)
 		time.Sleep(5 * time.Second)

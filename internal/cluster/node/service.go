@@ -42,7 +42,7 @@ func (i *instance) registerHandlers() {
 	rpc.Handle(i.server, methodDescribeNode, i.handleDescribeNode)
 	rpc.Handle(i.server, methodInstallCluster, i.handleInstallCluster)
 	rpc.Handle(i.server, monitor.MethodGetClusterStatus, i.handleGetClusterStatus)
-	rpc.Handle(i.server, monitor.MethodGetCondition, i.handleGetCondition)
+	rpc.Handle(i.server, monitor.MethodGetHealth, i.handleGetHealth)
 	rpc.Handle(i.server, monitor.MethodMeasureActivity, i.handleMeasureActivity)
 	rpc.Handle(i.server, kvclient.MethodReportRefusal, i.handleReportRefusal)
 	rpc.Handle(i.server, methodCollectUsage, i.handleCollectUsage)
@@ -50,8 +50,8 @@ func (i *instance) registerHandlers() {
 
 func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	response := &wire.DescribeNodeResponse{Node: i.self}
-	if m := i.member.Load(); m != nil {
-		response.Membership = m.buildMembership(m.directory.ListPeers())
+	if m := i.services.Load(); m != nil {
+		response.Membership = m.buildMembership(m.gossip.ListPeers())
 		response.Membership.Counters = m.store.GetHost().GetCounters().ListCounters()
 		response.DefersJoins = !i.identity.IsAdoptable()
 	}
@@ -63,19 +63,19 @@ func (i *instance) handleInstallCluster(_ context.Context, request *wire.Install
 }
 
 func (i *instance) handleGetClusterStatus(_ context.Context, request *wire.ClusterStatusRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	m := i.member.Load()
+	m := i.services.Load()
 	if m == nil {
 		return nil, nil, i.describeAbsence()
 	}
-	response := &wire.ClusterStatusResponse{ClusterId: m.manifest.ClusterId, Space: m.directory.GetSpace()}
-	routes, isLive := m.directory.ListRoutes(), m.getLiveness()
+	response := &wire.ClusterStatusResponse{ClusterId: m.manifest.ClusterId, Space: m.gossip.GetSpace()}
+	routes, isLive := m.gossip.ListRoutes(), m.getLiveness()
 	response.HasRangeWithoutMajority = monitor.CountGaps(routes) > 0 ||
 		slices.ContainsFunc(routes, func(route *wire.Route) bool { return !monitor.AssessRange(route, isLive).HasMajority })
 	if !request.OmitsRoutes {
 		response.Routes = routes
 	}
-	for _, member := range m.directory.ListMembers() {
-		response.Members = append(response.Members, &wire.ClusterStatusResponse_Member{Record: member.Record, Liveness: uint32(member.Liveness)})
+	for _, member := range m.gossip.ListNodes() {
+		response.Nodes = append(response.Nodes, &wire.ClusterStatusResponse_Node{Record: member.Record, Liveness: uint32(member.Liveness)})
 	}
 	return response, nil, nil
 }

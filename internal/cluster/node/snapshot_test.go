@@ -12,8 +12,8 @@ import (
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
-// The nodes cannot tell this from a power loss (docs/failure-model.md), so only the writer notices it until the witness returns.
-func TestSnapshotOfAWholeMachineWhileItsWitnessIsDown(t *testing.T) {
+// The nodes cannot tell this from a power loss (docs/failure-model.md), so only the writer notices it until the peer with the newer write counter returns.
+func TestRollbackOfAWholeMachineWhileTheOnlyPeerWithItsWritesIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, writer, _ := loseWriteOnNodeZero(t, testcluster.Config{ConfigureNode: func(_ int, config *node.Config) { config.MarkerDirectory = "" }})
 		cluster.CrashNode(1)

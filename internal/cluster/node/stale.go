@@ -35,7 +35,7 @@ func getStaleDirectory(config Config, nodeID uint64) string {
 }
 
 // failOnDeclaredLoss retires the store of a node that an administrator has declared lost.
-func (i *instance) failOnDeclaredLoss(cache *gossip.Directory) {
+func (i *instance) failOnDeclaredLoss(cache *gossip.Cache) {
 	select {
 	case <-i.lifetime.Done():
 	case <-cache.WatchOwnLoss():
@@ -103,8 +103,8 @@ func mayHaveDiverged(config Config, nodeID uint64) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (m *member) isDeclaredLost(nodeID uint64) bool {
-	former, _ := m.directory.FindMember(nodeID)
+func (m *services) isDeclaredLost(nodeID uint64) bool {
+	former, _ := m.gossip.FindNode(nodeID)
 	return gossip.IsDeclaredLost(former.Record)
 }
 
@@ -124,14 +124,14 @@ func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 
 // deleteStaleStores deletes each retired store once the cluster serves without a replica on its node ID, and needs none of its bytes.
 // On a disk that cannot hold both stores, it does so as soon as the other replicas are complete. It keeps one that may have diverged.
-func (i *instance) deleteStaleStores(m *member) {
+func (i *instance) deleteStaleStores(m *services) {
 	defer m.hasDivergedStore.Store(false)
 	for delay := staleCheckInterval; ; {
 		nodeIDs, err := listStaleNodeIDs(i.config)
 		if err == nil && len(nodeIDs) == 0 || !clock.Sleep(i.lifetime, delay) {
 			return
 		}
-		routes, startTime := m.directory.ListRoutes(), time.Now()
+		routes, startTime := m.gossip.ListRoutes(), time.Now()
 		var retiredBytes uint64
 		var divergedIDs []ID
 		for _, nodeID := range nodeIDs {
@@ -165,7 +165,7 @@ func (i *instance) deleteStaleStores(m *member) {
 
 // isClusterServing reports whether routes are those of a running cluster. One node of a discarded history can
 // also spread its routes, and until they are suspected, its stopped peers count as live.
-func (m *member) isClusterServing(ctx context.Context, routes []*wire.Route) bool {
+func (m *services) isClusterServing(ctx context.Context, routes []*wire.Route) bool {
 	isLive := func(replica *wire.ReplicaDescriptor) bool { return m.isNodeLive(replica.NodeId) }
 	if slices.ContainsFunc(routes, func(route *wire.Route) bool { return !route.Range.HasMajority(isLive) }) {
 		return false
@@ -182,8 +182,8 @@ func (i *instance) hasRefillSpace() bool {
 }
 
 // confirmRedundancy reports whether the replacements of the replicas of nodeID can be filled without its retired store.
-func (i *instance) confirmRedundancy(m *member, nodeID uint64) bool {
-	err := lifecycle.ConfirmRedundancy(i.lifetime, i.client, m.directory, nodeID)
+func (i *instance) confirmRedundancy(m *services, nodeID uint64) bool {
+	err := lifecycle.ConfirmRedundancy(i.lifetime, i.client, m.gossip, nodeID)
 	if err != nil {
 		i.config.Logger.Warn("keeping a stale store that may leave no space for the refill, because a range may need it", "node", ID(nodeID), "cause", err)
 	}
@@ -192,7 +192,7 @@ func (i *instance) confirmRedundancy(m *member, nodeID uint64) bool {
 
 // offerStaleParts returns nil once the cluster needs no copy or fragment in the retired store of nodeID.
 // Until then it also returns the size of that store, or 0 if it cannot be opened.
-func (i *instance) offerStaleParts(m *member, nodeID uint64) (usedBytes uint64, err error) {
+func (i *instance) offerStaleParts(m *services, nodeID uint64) (usedBytes uint64, err error) {
 	if !m.isDeclaredLost(nodeID) {
 		return 0, nil
 	}

@@ -73,7 +73,7 @@ func TestRestoredDiskNeverServesOldContent(t *testing.T) {
 	})
 }
 
-func TestCopiedDirectoryWaitsForTheOnlyWitness(t *testing.T) {
+func TestCopiedDirectoryWaitsForTheOnlyPeerWithItsWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, client, oldNodeID := loseWriteOnNodeZero(t, testcluster.Config{UsesRealDirectories: true})
 		cluster.CrashNode(1)

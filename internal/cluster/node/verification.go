@@ -18,16 +18,16 @@ const (
 	greetingTimeout  = 3 * time.Second
 )
 
-// findGreetedMember implements identity.Greeter.FindMember.
-func (i *instance) findGreetedMember() *identity.Member {
+// findRunningNode implements identity.Greeter.FindNode.
+func (i *instance) findRunningNode() *identity.RunningNode {
 	if isInstalled := i.installation.Load(); isInstalled != nil {
 		<-*isInstalled
 	}
-	m := i.member.Load()
+	m := i.services.Load()
 	if m == nil {
 		return nil
 	}
-	return &identity.Member{Counters: m.store.GetHost().GetCounters(), ResolveAddress: m.directory.ResolveAddress}
+	return &identity.RunningNode{Counters: m.store.GetHost().GetCounters(), ResolveAddress: m.gossip.ResolveAddress}
 }
 
 // closeUncheckedConnections makes the peers of a node that has joined repeat the handshakes that had no cluster ID to check.
@@ -41,11 +41,11 @@ func (i *instance) closeUncheckedConnections(manifest *wire.ClusterManifest) {
 }
 
 // runVerification makes every change of a member's identity record, so that none overlap.
-func (i *instance) runVerification(m *member) {
+func (i *instance) runVerification(m *services) {
 	if !i.isFirstStart {
-		i.greetMembers()
+		i.greetClusterNodes()
 	}
-	for _, runStep := range []func(*member) error{i.verifyStore, i.awaitRestoredCluster, i.confirmAddress, i.announceRestore} {
+	for _, runStep := range []func(*services) error{i.verifyStore, i.awaitRestoredCluster, i.confirmAddress, i.announceRestore} {
 		if err := runStep(m); err != nil {
 			i.fail(err)
 			return
@@ -53,8 +53,8 @@ func (i *instance) runVerification(m *member) {
 	}
 }
 
-// greetMembers compares the write counters with every node that may run, because one that shares no range can still reveal a rollback.
-func (i *instance) greetMembers() {
+// greetClusterNodes compares the write counters with every node that may run, because one that shares no range can still reveal a rollback.
+func (i *instance) greetClusterNodes() {
 	var greetings sync.WaitGroup
 	defer greetings.Wait()
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(i.listPeerAddresses(), i.config.JoinAddresses, []string{i.self.Address}))))
@@ -75,7 +75,7 @@ func (i *instance) greetMembers() {
 }
 
 // verifyStore activates an unverified store once it has every write that its peers know of.
-func (i *instance) verifyStore(m *member) error {
+func (i *instance) verifyStore(m *services) error {
 	for i.identity.GetState() == identity.Unverified {
 		i.config.Logger.Warn("the data directory is a copy, so its replicas do not vote until every peer has confirmed that it is current: "+
 			"start the other nodes, or pass --trust-copied-directory if one of them is lost",
@@ -103,7 +103,7 @@ func (i *instance) closeAdoptingConnections() {
 }
 
 // awaitRestoredCluster makes a restored store adoptable once its cluster serves.
-func (i *instance) awaitRestoredCluster(m *member) error {
+func (i *instance) awaitRestoredCluster(m *services) error {
 	if !i.identity.IsRestoring() {
 		return nil
 	}
@@ -124,7 +124,7 @@ func (i *instance) activateStore() error {
 
 // confirmAddress records a new address once a majority of each local range has accepted the disk there.
 // Until then the node may be an old copy, which must not join the cluster of its original as a new node.
-func (i *instance) confirmAddress(m *member) error {
+func (i *instance) confirmAddress(m *services) error {
 	if i.identity.GetRecord().Address == i.self.Address {
 		return nil
 	}
@@ -139,15 +139,15 @@ func (i *instance) confirmAddress(m *member) error {
 }
 
 // announceRestore makes the node fence those of the superseded clusters, once the restored system range serves.
-func (i *instance) announceRestore(m *member) error {
+func (i *instance) announceRestore(m *services) error {
 	record := i.identity.GetRecord()
 	if len(record.Manifest.SupersededClusterIds) == 0 || record.IsRestoreAnnounced {
 		return nil
 	}
 	if err := i.pollUntil(func() bool {
 		var addresses []string
-		for _, replica := range slices.Concat(record.Restore.GetSystemRange().GetReplicas(), m.directory.FindRoute(systemGroup).GetRange().GetReplicas()) {
-			if address, isKnown := m.directory.ResolveAddress(replica.NodeId); isKnown && !slices.Contains(addresses, address) {
+		for _, replica := range slices.Concat(record.Restore.GetSystemRange().GetReplicas(), m.gossip.FindRoute(systemGroup).GetRange().GetReplicas()) {
+			if address, isKnown := m.gossip.ResolveAddress(replica.NodeId); isKnown && !slices.Contains(addresses, address) {
 				addresses = append(addresses, address)
 			}
 		}
@@ -159,7 +159,7 @@ func (i *instance) announceRestore(m *member) error {
 	return i.identity.UpdateRecord(func(record *wire.NodeIdentity) { record.IsRestoreAnnounced = true })
 }
 
-func (m *member) isSystemRangeServing(ctx context.Context) bool {
+func (m *services) isSystemRangeServing(ctx context.Context) bool {
 	_, err := m.router.Get(ctx, systemGroup, nil)
 	return err == nil
 }

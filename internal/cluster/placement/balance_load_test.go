@@ -104,7 +104,7 @@ func (s *loadSimulation) runMeasurements(count int) (actionCount int) {
 // computeImbalance returns the largest ratio of a node's load to the median. For a
 // node whose busiest inode alone exceeds the median, it is the ratio to that inode.
 func (s *loadSimulation) computeImbalance() (maxRatio float64) {
-	nodeCores, maxGroupCores := make([]float64, len(s.Members)), make([]float64, len(s.Members))
+	nodeCores, maxGroupCores := make([]float64, len(s.Nodes)), make([]float64, len(s.Nodes))
 	for _, route := range s.Routes {
 		load, groupCores := s.measureRange(route.Range)
 		for _, replica := range route.Range.Replicas {

@@ -82,7 +82,7 @@ func (w *workload) stopAndVerify() {
 // isBalanced reports whether nodeCount nodes are listed, each within 15% of the mean in leaders and in replicas.
 func isBalanced(status *monitor.Observation, nodeCount int) bool {
 	meanLeaderCount := float64(len(status.Ranges)) / float64(nodeCount)
-	return len(status.Nodes) == nodeCount && status.UnderReplicatedRangeCount == 0 && !slices.ContainsFunc(status.Nodes, func(member monitor.MemberStatus) bool {
+	return len(status.Nodes) == nodeCount && status.UnderReplicatedRangeCount == 0 && !slices.ContainsFunc(status.Nodes, func(member monitor.NodeStatus) bool {
 		return math.Abs(float64(member.LeaderCount)/meanLeaderCount-1) > 0.15 || math.Abs(float64(member.ReplicaCount)/meanLeaderCount/3-1) > 0.15
 	})
 }
@@ -192,7 +192,7 @@ func TestInterruptedMovesLeaveNoLearnerOrJointState(t *testing.T) {
 			load := startWorkload(t, cluster)
 			cluster.AddNode()
 			hasOnlyVoters := func() bool {
-				return !slices.ContainsFunc(cluster.GetNode(0).GetDirectory().ListRoutes(), func(route *wire.Route) bool { return len(route.Range.Replicas) != 3 })
+				return !slices.ContainsFunc(cluster.GetNode(0).GetGossipCache().ListRoutes(), func(route *wire.Route) bool { return len(route.Range.Replicas) != 3 })
 			}
 			for hasOnlyVoters() {
 				time.Sleep(5 * time.Millisecond)

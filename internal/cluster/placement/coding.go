@@ -43,7 +43,7 @@ const (
 func (m *model) chooseCodingGoal(view View) codingGoal {
 	var servingNodes, retainedNodes []*wire.NodeRecord
 	survivorCount := 0
-	for _, member := range view.Members {
+	for _, member := range view.Nodes {
 		if m.nodes[member.Record.NodeId].isServing() {
 			servingNodes = append(servingNodes, member.Record)
 		}

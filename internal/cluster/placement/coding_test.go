@@ -54,12 +54,12 @@ func TestCodedRangesKeepTwoFragmentsPerDomainThroughARepair(t *testing.T) {
 
 func TestUnequalDrivesReceiveFragmentsByCapacity(t *testing.T) {
 	s, random := newCodedSimulation(t, makeNamedDomains(slices.Repeat([]int{4}, 12)...)), rand.New(rand.NewPCG(1, 1))
-	for _, member := range s.Members {
+	for _, member := range s.Nodes {
 		member.Record.CapacityBytes = 4 << (40 + random.IntN(3))
 	}
 	s.runUntilStable()
 	utilizations := s.measureLoad().bytes
-	for index, member := range s.Members {
+	for index, member := range s.Nodes {
 		utilizations[index] /= float64(member.Record.CapacityBytes)
 	}
 	assert.Less(t, getMaxDeviation(utilizations), 0.1)
@@ -85,7 +85,7 @@ func TestOnlyLossAndDecommissioningSeal(t *testing.T) {
 		s := newCodedSimulation(t, makeNamedDomains(testCase.nodeCounts...))
 		s.LacksSpaceForCopies = testCase.lacksSpace
 		s.setLiveness(0, testCase.liveness)
-		s.Members[0].Record.Mode = &wire.NodeMode{Value: testCase.mode}
+		s.Nodes[0].Record.Mode = &wire.NodeMode{Value: testCase.mode}
 		assert.Equal(t, testCase.seals, slices.ContainsFunc(Plan(s.View), func(a Assignment) bool { return a.Action.IsSealed }), fmt.Sprint(testCase))
 	}
 }

@@ -31,7 +31,7 @@ const (
 // CoordinatorConfig holds the dependencies of RunCoordinator.
 type CoordinatorConfig struct {
 	NodeID    uint64
-	Directory *gossip.Directory
+	Directory *gossip.Cache
 	Coding    Coding
 	Merges    MergePolicy
 	Client    *rpc.Client
@@ -117,11 +117,11 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 }
 
 func (c *coordinator) runRound(ctx context.Context) {
-	members := c.Directory.ListMembers()
+	members := c.Directory.ListNodes()
 	c.slowness.recordPressure(members, time.Since(c.slownessTime))
 	c.stragglers.recordPressure(members, time.Since(c.slownessTime))
 	c.slownessTime = time.Now()
-	firstLiveIndex := slices.IndexFunc(members, func(member gossip.Member) bool { return member.Liveness == gossip.Live })
+	firstLiveIndex := slices.IndexFunc(members, func(member gossip.Node) bool { return member.Liveness == gossip.Live })
 	if members[firstLiveIndex].Record.NodeId != c.NodeID {
 		return
 	}
@@ -132,7 +132,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 	}
 
 	view := View{
-		Members:           c.Directory.ListMembers(),
+		Nodes:             c.Directory.ListNodes(),
 		Routes:            c.Directory.ListRoutes(),
 		SizeBytes:         c.sizeBytes,
 		Loads:             c.loads,
@@ -167,7 +167,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 }
 
 // pollLeaders keeps the last size and load of a range that no node reports, as after a change of its leader.
-func (c *coordinator) pollLeaders(ctx context.Context, members []gossip.Member) {
+func (c *coordinator) pollLeaders(ctx context.Context, members []gossip.Node) {
 	for index, report := range fetchRangeReports(ctx, c.Client, members) {
 		maps.Copy(c.sizeBytes, report.GetSizeBytes())
 		for rangeID, load := range report.GetLoads() {

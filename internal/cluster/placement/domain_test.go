@@ -29,7 +29,7 @@ func TestEveryRangeSurvivesTheLossOfOneOfThreeOrMoreDomains(t *testing.T) {
 		// This layout was made while each node was a domain of its own.
 		s := newSimulation(t, makeDefaultDomains(len(domains)), 8, 32)
 		for index, host := range rapid.Permutation(domains).Draw(r, "hosts") {
-			s.Members[index].Record.Address = fmt.Sprintf("%s:%d", host, 7400+index)
+			s.Nodes[index].Record.Address = fmt.Sprintf("%s:%d", host, 7400+index)
 		}
 		s.runUntilStable()
 		s.requireMajorityOutsideEachDomain(r)
@@ -38,12 +38,12 @@ func TestEveryRangeSurvivesTheLossOfOneOfThreeOrMoreDomains(t *testing.T) {
 
 func TestDataFillsUnequalDisksEvenly(t *testing.T) {
 	s := newFilledSimulation(t, makeDefaultDomains(8))
-	for index, member := range s.Members {
+	for index, member := range s.Nodes {
 		member.Record.CapacityBytes = 1 << (40 + 2*(index%2))
 	}
 	s.runUntilStable()
 	fractions := s.measureLoad().bytes
-	for index, member := range s.Members {
+	for index, member := range s.Nodes {
 		fractions[index] /= float64(member.Record.CapacityBytes)
 	}
 	assert.Less(t, getMaxDeviation(fractions), 0.10)
@@ -59,10 +59,10 @@ func TestSystemRangeSurvivesTheLossOfOneOfThreeUnequalDomains(t *testing.T) {
 	grown.requireMajorityOutsideEachDomain(t)
 
 	decommissioned := newSimulation(t, makeNamedDomains(2, 2, 1), 4, 4)
-	decommissioned.Members[0].Record.Mode = &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED}
+	decommissioned.Nodes[0].Record.Mode = &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED}
 	for _, route := range decommissioned.Routes { // Such a node gives up its leadership by itself.
 		for _, replica := range route.Range.Replicas {
-			if route.LeaderNodeId == decommissioned.Members[0].Record.NodeId {
+			if route.LeaderNodeId == decommissioned.Nodes[0].Record.NodeId {
 				route.LeaderNodeId = replica.NodeId
 			}
 		}

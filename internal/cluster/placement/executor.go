@@ -51,24 +51,24 @@ func SendAction(ctx context.Context, client *rpc.Client, address string, action 
 
 // executor changes the ranges that this node leads.
 type executor struct {
-	client    *rpc.Client
-	directory *gossip.Directory
-	store     *kvserver.Store
-	metrics   Metrics
+	client  *rpc.Client
+	gossip  *gossip.Cache
+	store   *kvserver.Store
+	metrics Metrics
 	// busyRangeIDs holds the ranges with a running action. It keeps a second
 	// coordinator from removing the learner of a move that is making progress.
 	busyRangeIDs sync.Map
 }
 
 // RegisterHandlers makes the node execute actions and report range sizes.
-func RegisterHandlers(server *rpc.Server, client *rpc.Client, localStore *kvserver.Store, directory *gossip.Directory) *Metrics {
-	e := &executor{client: client, directory: directory, store: localStore, metrics: Metrics{counts: map[actionOutcome]float64{}}}
+func RegisterHandlers(server *rpc.Server, client *rpc.Client, localStore *kvserver.Store, gossipCache *gossip.Cache) *Metrics {
+	e := &executor{client: client, gossip: gossipCache, store: localStore, metrics: Metrics{counts: map[actionOutcome]float64{}}}
 	rpc.Handle(server, methodExecuteAction, e.handleAction)
 	rpc.Handle(server, methodGetRangeSizes, func(context.Context, *wire.RangeSizesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 		return buildRangeReport(localStore), nil, nil
 	})
 	rpc.Handle(server, methodGetOwnRecord, func(context.Context, *wire.NodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-		return directory.GetSelf().Record, nil, nil
+		return gossipCache.GetSelf().Record, nil, nil
 	})
 	return &e.metrics
 }
@@ -205,7 +205,7 @@ func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, g
 // confirmServing asks the node of a learner for its mode, because gossip lags.
 // A drain that begins after the answer finds the learner, and waits for the end of the move.
 func (e *executor) confirmServing(ctx context.Context, nodeID uint64) error {
-	address, _ := e.directory.ResolveAddress(nodeID)
+	address, _ := e.gossip.ResolveAddress(nodeID)
 	record := &wire.NodeRecord{}
 	if _, err := e.client.Call(ctx, address, methodGetOwnRecord, nil, record, nil); err != nil {
 		return err

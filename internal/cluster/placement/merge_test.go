@@ -22,7 +22,7 @@ func startMergingCluster(t *testing.T, splitBytes int64, config testcluster.Conf
 	config.RunsPlacement = true
 	config.ConfigureNode = func(_ int, config *node.Config) { config.SplitBytes, config.MergeDelay = splitBytes, testMergeDelay }
 	cluster = testcluster.Start(t, config)
-	return cluster, func() int { return len(cluster.GetNode(0).GetDirectory().ListRoutes()) }
+	return cluster, func() int { return len(cluster.GetNode(0).GetGossipCache().ListRoutes()) }
 }
 
 func TestRangeCountFollowsTheLiveData(t *testing.T) {
@@ -79,7 +79,7 @@ func restartWithPlacement(t *testing.T, config testcluster.Config, arrange func(
 
 func waitUntilMerged(cluster *testcluster.Cluster, boundary uint64) {
 	cluster.WaitUntil("the ranges have merged", func() bool {
-		return cluster.GetNode(0).GetDirectory().FindRoute(boundary).GetRange().ContainsGroup(boundary - 1)
+		return cluster.GetNode(0).GetGossipCache().FindRoute(boundary).GetRange().ContainsGroup(boundary - 1)
 	})
 }
 

@@ -159,7 +159,7 @@ type model struct {
 func buildModel(view View) *model {
 	m := &model{nodes: map[uint64]*nodeModel{}, copysets: map[uint64]bool{}, coding: view.Coding}
 	var servingRecords []*wire.NodeRecord
-	for _, member := range view.Members {
+	for _, member := range view.Nodes {
 		node := m.getNode(member.Record.NodeId)
 		node.domain, node.liveness, node.availableBytes = capacity.GetFailureDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
 		node.retiredBytes, node.isSaturated = int64(member.Record.RetiredBytes), isSaturated(member)

@@ -17,7 +17,7 @@ const (
 
 // View is the input of Plan. Its maps are indexed by range ID.
 type View struct {
-	Members   []gossip.Member
+	Nodes     []gossip.Node
 	Routes    []*wire.Route
 	SizeBytes map[uint64]int64
 	Coding    Coding

@@ -162,7 +162,7 @@ func TestSmallChangesInSizeCauseNoMove(t *testing.T) {
 		totalMoveCount += s.moveCount
 	}
 	// A node at the edge of the tolerance is moved inside it once.
-	assert.LessOrEqual(t, totalMoveCount, len(s.Members))
+	assert.LessOrEqual(t, totalMoveCount, len(s.Nodes))
 }
 
 func TestPlanConvergesAfterAnyChangeOfNodes(t *testing.T) {
@@ -230,7 +230,7 @@ func TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes(t *testing.T) {
 			}
 		}
 		s.addNodes(makeDefaultDomains(1))[0].RetiredBytes = 1 << 40
-		for _, member := range s.Members {
+		for _, member := range s.Nodes {
 			member.Record.AvailableBytes = availableBytes
 		}
 		s.runUntilStable()

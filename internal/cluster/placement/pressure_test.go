@@ -13,7 +13,7 @@ import (
 
 // saturateNodes saturates the nodes below endIndex, and no others.
 func (s *simulation) saturateNodes(endIndex int) {
-	for index, member := range s.Members {
+	for index, member := range s.Nodes {
 		if member.Record.Pressure = nil; index < endIndex {
 			member.Record.Pressure = &wire.Pressure{Resource: wire.Pressure_NETWORK, QueueDelayNanoseconds: int64(time.Second)}
 		}
@@ -22,7 +22,7 @@ func (s *simulation) saturateNodes(endIndex int) {
 
 func (s *simulation) observePressure(table slownessTable, duration time.Duration) {
 	for range duration / baseInterval {
-		table.recordPressure(s.Members, baseInterval)
+		table.recordPressure(s.Nodes, baseInterval)
 	}
 	s.ShareReductions = table.getShareReductions()
 }
@@ -54,7 +54,7 @@ func TestDecommissionPrefersIdleNodesAndNeverStops(t *testing.T) {
 	for _, saturatedCount := range []int{2, 9} {
 		s := newFilledSimulation(t, makeDefaultDomains(9))
 		initialCounts := s.measureLoad().replicaCounts
-		s.Members[8].Record.Mode = &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED}
+		s.Nodes[8].Record.Mode = &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED}
 		s.setLiveness(8, gossip.Unreachable) // This ends its leadership.
 		s.setLiveness(8, gossip.Live)
 		if s.saturateNodes(saturatedCount); saturatedCount == 9 {

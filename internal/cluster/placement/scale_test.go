@@ -54,10 +54,10 @@ type scaleCluster struct {
 }
 
 type scaleNode struct {
-	id        uint64
-	directory *gossip.Directory
-	endpoint  *memnet.Endpoint
-	stop      func()
+	id       uint64
+	gossip   *gossip.Cache
+	endpoint *memnet.Endpoint
+	stop     func()
 }
 
 // startNode starts the node of record. Nodes that begin with the same routes share their memory.
@@ -67,7 +67,7 @@ func (c *scaleCluster) startNode(record *wire.NodeRecord, peers []*wire.NodeReco
 	server, err := rpc.NewServer(rpc.ServerConfig{Network: node.endpoint, Address: record.Address, Logger: logger})
 	require.NoError(c.t, err)
 	client := rpc.NewClient(rpc.ClientConfig{Network: node.endpoint, Logger: logger})
-	node.directory = gossip.New(gossip.Config{
+	node.gossip = gossip.New(gossip.Config{
 		Self: record, Peers: peers, LossTimeout: scaleLossTimeout, Client: client, Server: server, Logger: logger,
 		SavePeers: func([]*wire.NodeRecord) error { return nil },
 		GetUsage: func() payload.Usage {
@@ -75,7 +75,7 @@ func (c *scaleCluster) startNode(record *wire.NodeRecord, peers []*wire.NodeReco
 		},
 	})
 	for _, route := range routes {
-		node.directory.InsertRoute(route)
+		node.gossip.InsertRoute(route)
 	}
 	rpc.Handle(server, methodExecuteAction, func(ctx context.Context, action *wire.PlacementAction, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 		route, err := c.executeAction(ctx, node, action)
@@ -87,9 +87,9 @@ func (c *scaleCluster) startNode(record *wire.NodeRecord, peers []*wire.NodeReco
 	server.Start()
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
-	tasks.Go(func() { node.directory.Run(ctx) })
+	tasks.Go(func() { node.gossip.Run(ctx) })
 	tasks.Go(func() {
-		RunCoordinator(ctx, CoordinatorConfig{NodeID: node.id, Directory: node.directory, Client: client, Logger: logger})
+		RunCoordinator(ctx, CoordinatorConfig{NodeID: node.id, Directory: node.gossip, Client: client, Logger: logger})
 	})
 	node.stop = sync.OnceFunc(func() {
 		cancel()
@@ -149,7 +149,7 @@ func (c *scaleCluster) publishRouteLocked(reporter *scaleNode, route *wire.Route
 	route.Term++
 	published := route.CloneVT()
 	c.changedRoutes[route.Range.RangeId] = published
-	reporter.directory.InsertRoute(published)
+	reporter.gossip.InsertRoute(published)
 	return published
 }
 
@@ -184,9 +184,9 @@ func (c *scaleCluster) waitUntil(description string, pollInterval time.Duration,
 }
 
 // waitForNodes returns the virtual time until condition has held on each of nodes.
-func (c *scaleCluster) waitForNodes(description string, nodes []*scaleNode, condition func(*gossip.Directory) bool) (elapsed time.Duration) {
+func (c *scaleCluster) waitForNodes(description string, nodes []*scaleNode, condition func(*gossip.Cache) bool) (elapsed time.Duration) {
 	for _, node := range nodes {
-		elapsed += c.waitUntil(description, 10*time.Millisecond, func() bool { return condition(node.directory) })
+		elapsed += c.waitUntil(description, 10*time.Millisecond, func() bool { return condition(node.gossip) })
 	}
 	return elapsed
 }
@@ -195,7 +195,7 @@ func isSameRoute(a, b *wire.Route) bool {
 	return a.Range.RangeId == b.Range.RangeId && a.Range.Generation == b.Range.Generation && a.Term == b.Term && a.LeaderNodeId == b.LeaderNodeId
 }
 
-func (c *scaleCluster) hasChangedRoutes(view *gossip.Directory) bool {
+func (c *scaleCluster) hasChangedRoutes(view *gossip.Cache) bool {
 	for _, route := range c.changedRoutes {
 		if !isSameRoute(view.FindRoute(route.Range.FirstGroup), route) {
 			return false
@@ -204,8 +204,8 @@ func (c *scaleCluster) hasChangedRoutes(view *gossip.Directory) bool {
 	return true
 }
 
-func (c *scaleCluster) hasAllLiveNodes(view *gossip.Directory) bool {
-	return len(slices.DeleteFunc(view.ListMembers(), func(member gossip.Member) bool { return member.Liveness != gossip.Live })) == len(c.nodes)
+func (c *scaleCluster) hasAllLiveNodes(view *gossip.Cache) bool {
+	return len(slices.DeleteFunc(view.ListNodes(), func(member gossip.Node) bool { return member.Liveness != gossip.Live })) == len(c.nodes)
 }
 
 // waitForBalance returns the time until the last action, once the coordinator has planned none for three intervals.
@@ -248,7 +248,7 @@ func TestClusterConvergesAtScale(t *testing.T) {
 		c := &scaleCluster{t: t, network: memnet.New(1), truth: truth, changedRoutes: map[uint64]*wire.Route{}}
 		c.network.SetLatency(time.Millisecond, 0)
 		var records []*wire.NodeRecord
-		for _, member := range truth.Members {
+		for _, member := range truth.Nodes {
 			records = append(records, member.Record)
 		}
 		initialHeapBytes := getHeapBytes()
@@ -272,7 +272,7 @@ func TestClusterConvergesAtScale(t *testing.T) {
 		}), 60e3)
 
 		// The coordinator is the node whose failure delays repair the most.
-		coordinatorID := c.nodes[0].directory.ListMembers()[0].Record.NodeId
+		coordinatorID := c.nodes[0].gossip.ListNodes()[0].Record.NodeId
 		lostIndex := truth.memberIndexes[coordinatorID]
 		replicaCount := truth.measureLoad().replicaCounts[lostIndex]
 		c.measureTraffic("failure and repair", func() {
@@ -291,16 +291,16 @@ func TestClusterConvergesAtScale(t *testing.T) {
 			newRecords := truth.addNodes(makeDefaultDomains(max(1, *scaleNodeCount/100)))
 			truth.moveCount, truth.transferCount = 0, 0
 			c.mutex.Unlock()
-			added := c.addNodes(newRecords, c.nodes[0].directory.ListPeers(), nil)
-			fillDelay := c.waitForNodes("the new nodes know all routes", added, func(view *gossip.Directory) bool { return len(view.ListRoutes()) == len(routes) })
+			added := c.addNodes(newRecords, c.nodes[0].gossip.ListPeers(), nil)
+			fillDelay := c.waitForNodes("the new nodes know all routes", added, func(view *gossip.Cache) bool { return len(view.ListRoutes()) == len(routes) })
 			t.Logf("%d new nodes know all routes after %v", len(added), fillDelay)
 			balanceDelay := c.waitForBalance()
 			t.Logf("placement ends after %v, %d moves and %d transfers", balanceDelay, truth.moveCount, truth.transferCount)
 		})
 
 		for _, node := range c.nodes {
-			require.True(t, c.hasAllLiveNodes(node.directory))
-			require.True(t, slices.EqualFunc(node.directory.ListRoutes(), truth.Routes, isSameRoute), "node %016x has a stale route", node.id)
+			require.True(t, c.hasAllLiveNodes(node.gossip))
+			require.True(t, slices.EqualFunc(node.gossip.ListRoutes(), truth.Routes, isSameRoute), "node %016x has a stale route", node.id)
 		}
 		l := truth.measureLoad()
 		byteDeviation := getMaxDeviation(slices.Delete(l.bytes, lostIndex, lostIndex+1))

@@ -54,17 +54,17 @@ func makeNamedDomains(nodeCounts ...int) (domains []string) {
 
 func (s *simulation) addNodes(domains []string) (records []*wire.NodeRecord) {
 	for _, name := range domains {
-		record := &wire.NodeRecord{NodeId: s.random.Uint64(), Address: fmt.Sprintf("host%d:7400", len(s.Members)), FailureDomain: name, AvailableBytes: 1 << 50}
-		s.memberIndexes[record.NodeId] = len(s.Members)
-		s.Members, records = append(s.Members, gossip.Member{Record: record}), append(records, record)
+		record := &wire.NodeRecord{NodeId: s.random.Uint64(), Address: fmt.Sprintf("host%d:7400", len(s.Nodes)), FailureDomain: name, AvailableBytes: 1 << 50}
+		s.memberIndexes[record.NodeId] = len(s.Nodes)
+		s.Nodes, records = append(s.Nodes, gossip.Node{Record: record}), append(records, record)
 	}
 	return records
 }
 
-func (s *simulation) getNodeID(index int) uint64 { return s.Members[index].Record.NodeId }
+func (s *simulation) getNodeID(index int) uint64 { return s.Nodes[index].Record.NodeId }
 
 func (s *simulation) isLive(nodeID uint64) bool {
-	return s.Members[s.memberIndexes[nodeID]].Liveness == gossip.Live
+	return s.Nodes[s.memberIndexes[nodeID]].Liveness == gossip.Live
 }
 
 // fillDataRanges gives each data range a size between half of maxBytes and maxBytes, as size splits do.
@@ -78,7 +78,7 @@ func (s *simulation) fillDataRanges(maxBytes int64) {
 
 // setLiveness changes a node. If it is not live, the actions that need it fail, and its ranges elect other leaders.
 func (s *simulation) setLiveness(index int, liveness gossip.Liveness) {
-	s.Members[index].Liveness = liveness
+	s.Nodes[index].Liveness = liveness
 	for _, route := range s.Routes {
 		if action := s.RunningActions[route.Range.RangeId]; action != nil && (!s.isLive(route.LeaderNodeId) || !s.isLive(action.TargetNodeId)) {
 			delete(s.RunningActions, route.Range.RangeId)
@@ -163,7 +163,7 @@ type load struct {
 }
 
 func (s *simulation) measureLoad() load {
-	nodeCount := len(s.Members)
+	nodeCount := len(s.Nodes)
 	l := load{make([]float64, nodeCount), make([]float64, nodeCount), make([]float64, nodeCount)}
 	for _, route := range s.Routes {
 		l.leaderCounts[s.memberIndexes[route.LeaderNodeId]]++

@@ -18,8 +18,8 @@ const (
 
 // fetchRangeReports asks the live members for the sizes and loads of the ranges that
 // they lead. The result is parallel to members, and has nil for a node that does not answer.
-func fetchRangeReports(ctx context.Context, client *rpc.Client, members []gossip.Member) []*wire.RangeSizesResponse {
-	return concurrent.Map(members, sizeCallConcurrency, func(member gossip.Member) *wire.RangeSizesResponse {
+func fetchRangeReports(ctx context.Context, client *rpc.Client, members []gossip.Node) []*wire.RangeSizesResponse {
+	return concurrent.Map(members, sizeCallConcurrency, func(member gossip.Node) *wire.RangeSizesResponse {
 		if member.Liveness != gossip.Live {
 			return nil
 		}

@@ -17,7 +17,7 @@ func TestNodeThatRefusesLeadershipCausesNoConstantTransfers(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Config{NodeCount: nodeCount, MetadataRangeCount: 12, DataRangeCount: 5, RunsPlacement: true})
 			sumTerms := func() (sum uint64) {
-				for _, route := range cluster.GetNode(0).GetDirectory().ListRoutes() {
+				for _, route := range cluster.GetNode(0).GetGossipCache().ListRoutes() {
 					sum += route.Term
 				}
 				return sum

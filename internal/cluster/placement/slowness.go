@@ -23,9 +23,9 @@ const (
 type slownessTable map[uint64]time.Duration
 
 // recordPressure accounts for the elapsed time since the last call.
-func (t slownessTable) recordPressure(members []gossip.Member, elapsed time.Duration) {
+func (t slownessTable) recordPressure(members []gossip.Node, elapsed time.Duration) {
 	elapsed = min(elapsed, maxObservationGap)
-	liveCount, saturatedCount := countSaturatedMembers(members)
+	liveCount, saturatedCount := countSaturatedNodes(members)
 	hasSpareCapacity := quorum.IsMajority(liveCount-saturatedCount, liveCount)
 	for _, member := range members {
 		switch nodeID := member.Record.NodeId; {
@@ -53,7 +53,7 @@ func (t slownessTable) getShareReductions() map[uint64]float64 {
 	return reductions
 }
 
-func countSaturatedMembers(members []gossip.Member) (liveCount, saturatedCount int) {
+func countSaturatedNodes(members []gossip.Node) (liveCount, saturatedCount int) {
 	for _, member := range members {
 		if member.Liveness == gossip.Live {
 			liveCount++
@@ -65,6 +65,6 @@ func countSaturatedMembers(members []gossip.Member) (liveCount, saturatedCount i
 	return liveCount, saturatedCount
 }
 
-func isSaturated(member gossip.Member) bool {
+func isSaturated(member gossip.Node) bool {
 	return member.Liveness == gossip.Live && member.Record.Pressure.IsSaturated()
 }

@@ -30,9 +30,9 @@ type stragglerState struct {
 }
 
 // recordPressure accounts for the elapsed time since the last call.
-func (t stragglerTable) recordPressure(members []gossip.Member, elapsed time.Duration) {
+func (t stragglerTable) recordPressure(members []gossip.Node, elapsed time.Duration) {
 	elapsed = min(elapsed, stragglerDelay/2) // One observation is no evidence of a duration.
-	liveCount, saturatedCount := countSaturatedMembers(members)
+	liveCount, saturatedCount := countSaturatedNodes(members)
 	maxCount, stragglerCount := max(1, liveCount/stragglerDivisor), len(t.listStragglers())
 	for _, member := range members {
 		state := t[member.Record.NodeId]
@@ -54,7 +54,7 @@ func (t stragglerTable) recordPressure(members []gossip.Member, elapsed time.Dur
 		t[member.Record.NodeId] = state
 	}
 	maps.DeleteFunc(t, func(nodeID uint64, state stragglerState) bool {
-		return state == stragglerState{} || !slices.ContainsFunc(members, func(member gossip.Member) bool { return member.Record.NodeId == nodeID })
+		return state == stragglerState{} || !slices.ContainsFunc(members, func(member gossip.Node) bool { return member.Record.NodeId == nodeID })
 	})
 }
 

@@ -14,10 +14,10 @@ import (
 func (s *simulation) observeSaturation(table stragglerTable, resource wire.Pressure_Resource, duration time.Duration, indexes ...int) {
 	s.saturateNodes(0)
 	for _, index := range indexes {
-		s.Members[index].Record.Pressure = &wire.Pressure{Resource: resource, QueueDelayNanoseconds: int64(time.Second)}
+		s.Nodes[index].Record.Pressure = &wire.Pressure{Resource: resource, QueueDelayNanoseconds: int64(time.Second)}
 	}
 	for range duration / baseInterval {
-		table.recordPressure(s.Members, baseInterval)
+		table.recordPressure(s.Nodes, baseInterval)
 	}
 	s.StragglerIDs = table.listStragglers()
 }
@@ -50,7 +50,7 @@ func TestOnlyALastingSaturationOfFewProcessorsMakesAStraggler(t *testing.T) {
 	assert.Empty(t, s.StragglerIDs, "a general overload")
 	s.observeSaturation(table, wire.Pressure_PROCESSOR, stragglerDelay-baseInterval, 0)
 	assert.Empty(t, s.StragglerIDs, "a burst")
-	for index := range s.Members {
+	for index := range s.Nodes {
 		s.observeSaturation(table, wire.Pressure_PROCESSOR, stragglerDelay, index)
 	}
 	assert.Len(t, s.StragglerIDs, 2, "a load that follows the leadership")

@@ -50,7 +50,7 @@ func hasUnderfilledNode(view View) bool {
 		}
 	}
 	var nodes []*wire.NodeRecord
-	for _, member := range view.Members {
+	for _, member := range view.Nodes {
 		if member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING {
 			nodes = append(nodes, member.Record)
 		}

@@ -160,7 +160,7 @@ func TestRecodingFollowsTheCodedSpaceInBothDirections(t *testing.T) {
 		f.startMaintenance(f.scanMarks)
 		f.waitForSpace(wire.SpaceCoded, len(expected))
 		f.waitUntilIdle()
-		redundancy, err := f.store.GetChunkClient().SurveyPayloads(f.ctx, 2)
+		redundancy, err := f.store.GetChunkClient().MeasureRedundancy(f.ctx, 2)
 		require.NoError(t, err)
 		assert.Equal(t, chunkclient.PayloadRedundancy{Count: 6, MinSpareCount: 2}, redundancy)
 		f.requireContent(expected)
@@ -195,15 +195,15 @@ func TestRecodingLeavesShortRunsAlone(t *testing.T) {
 	})
 }
 
-func TestSurveyCountsTheFragmentsOfASilentNodeAsMissing(t *testing.T) {
+func TestRedundancyScanCountsTheFragmentsOfAnUnresponsiveNodeAsMissing(t *testing.T) {
 	runWithCodedFixture(t, func(t *testing.T, f *fixture) {
 		f.writeRandom(0, 2*schema.ChunkSize)
 		f.startMaintenance(f.scanMarks)
 		f.waitUntilIdle()
 		f.cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(_, destination string, method rpc.Method) bool {
-			return destination == f.cluster.GetNodeName(5) && method == payloadclient.MethodSurvey
+			return destination == f.cluster.GetNodeName(5) && method == payloadclient.MethodInventory
 		}})
-		redundancy, err := f.store.GetChunkClient().SurveyPayloads(f.ctx, 2)
+		redundancy, err := f.store.GetChunkClient().MeasureRedundancy(f.ctx, 2)
 		require.NoError(t, err)
 		assert.Equal(t, chunkclient.PayloadRedundancy{Count: 2, IncompleteCount: 2, MinSpareCount: 1}, redundancy)
 	})

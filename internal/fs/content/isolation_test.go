@@ -192,7 +192,7 @@ func TestTransfersToUnavailableRangeDelayNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Config{NodeCount: 5})
 		findRange := func(offset int) uint64 {
-			return f.cluster.GetNode(0).GetDirectory().FindRoute(schema.GetDataGroup(f.inode, int64(offset))).Range.FirstGroup
+			return f.cluster.GetNode(0).GetGossipCache().FindRoute(schema.GetDataGroup(f.inode, int64(offset))).Range.FirstGroup
 		}
 		unavailableOffset := 0
 		for findRange(unavailableOffset) == findRange(0) {

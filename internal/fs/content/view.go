@@ -25,15 +25,15 @@ type View struct {
 
 	mutex sync.Mutex
 	// snapshot may be replaced by a newer one until isDelivered is set, and then only by one with the same bytes.
-	snapshot *snapshot
+	snapshot *spanSnapshot
 	// isDelivered reports that the caller has seen bytes or the header.
 	isDelivered bool
 	// prefetchedOffset is the end of the readahead within the span.
 	prefetchedOffset int64
 }
 
-// snapshot is the immutable state of a span at timestamp.
-type snapshot struct {
+// spanSnapshot is the immutable state of a span at timestamp.
+type spanSnapshot struct {
 	header    *wire.Value
 	extents   []*wire.Extent
 	timestamp int64
@@ -43,13 +43,13 @@ type snapshot struct {
 
 // hasSameBytes reports whether only rewrites separate s from other. Every other change sets ctime, which no call can set back.
 // Appends that share a command differ only in the length.
-func (s *snapshot) hasSameBytes(other *snapshot) bool {
+func (s *spanSnapshot) hasSameBytes(other *spanSnapshot) bool {
 	return s.header.GetField(schema.StatFieldChangeTime) == other.header.GetField(schema.StatFieldChangeTime) &&
 		s.header.GetField(wire.ExtentFieldLength) == other.header.GetField(wire.ExtentFieldLength)
 }
 
 // readSnapshot reads the span. If readahead is not nil, it also returns the result of its scan.
-func (v *View) readSnapshot(ctx context.Context, readahead *readaheadPlan) (_ *snapshot, upcoming *wire.ReadResult, _ error) {
+func (v *View) readSnapshot(ctx context.Context, readahead *readaheadPlan) (_ *spanSnapshot, upcoming *wire.ReadResult, _ error) {
 	startTime := time.Now()
 	scan := &wire.ExtentScan{Offset: v.offset, EndOffset: v.endOffset}
 	reads := []*wire.Read{BuildExtentRead(v.inode, scan)}
@@ -63,7 +63,7 @@ func (v *View) readSnapshot(ctx context.Context, readahead *readaheadPlan) (_ *s
 	if readahead != nil {
 		upcoming = results[1]
 	}
-	state := &snapshot{header: results[0].Value, extents: results[0].Extents, timestamp: results[0].Timestamp}
+	state := &spanSnapshot{header: results[0].Value, extents: results[0].Extents, timestamp: results[0].Timestamp}
 	if results[0].IsTruncated {
 		// A full range ends the hold rather than keep what a concurrent truncation removes.
 		for err = kvclient.ErrSnapshotExpired; errors.Is(err, kvclient.ErrSnapshotExpired); {
@@ -90,13 +90,13 @@ func (v *View) executeScans(ctx context.Context, reads []*wire.Read) ([]*wire.Re
 	return []*wire.ReadResult{result}, err
 }
 
-func (s *Store) readPagedSnapshot(ctx context.Context, inode uint64, scan *wire.ExtentScan) (*snapshot, error) {
+func (s *Store) readPagedSnapshot(ctx context.Context, inode uint64, scan *wire.ExtentScan) (*spanSnapshot, error) {
 	hold, err := s.kv.Hold(ctx, inode, inode)
 	if err != nil {
 		return nil, err
 	}
 	defer hold.Release()
-	state := &snapshot{timestamp: hold.Timestamp}
+	state := &spanSnapshot{timestamp: hold.Timestamp}
 	for page, err := range ScanExtents(ctx, hold.Read, inode, scan) {
 		if err != nil {
 			return nil, err
@@ -162,7 +162,7 @@ func (v *View) ReadDeferred(ctx context.Context, destination []byte, offset int6
 }
 
 // prefetchSpan keeps the fragments of a long read call ahead of the caller.
-func (v *View) prefetchSpan(state *snapshot, offset int64) {
+func (v *View) prefetchSpan(state *spanSnapshot, offset int64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	endOffset := min(v.endOffset, GetNextBoundary(offset+maxReadaheadBytes-1, PieceSize))
@@ -170,7 +170,7 @@ func (v *View) prefetchSpan(state *snapshot, offset int64) {
 }
 
 // markDelivered reports false if state was replaced, and its bytes must be discarded.
-func (v *View) markDelivered(state *snapshot) bool {
+func (v *View) markDelivered(state *spanSnapshot) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.snapshot == state {
@@ -181,7 +181,7 @@ func (v *View) markDelivered(state *snapshot) bool {
 
 // replaceSnapshot moves the view past stale, whose bytes may have been freed. It
 // returns cause if the caller has seen stale and the file has changed since, or if the bytes are still live.
-func (v *View) replaceSnapshot(ctx context.Context, stale *snapshot, cause error) error {
+func (v *View) replaceSnapshot(ctx context.Context, stale *spanSnapshot, cause error) error {
 	fresh, _, err := v.readSnapshot(ctx, nil)
 	if err != nil {
 		return err

@@ -35,7 +35,7 @@ type Config struct {
 type checker struct {
 	config Config
 	// snapshot is nil in the check of a named snapshot. read returns the metadata of either.
-	snapshot *kvclient.Snapshot
+	snapshot *kvclient.ReadSnapshot
 	read     kvclient.ReadFunc
 	// verifiedSources is set in the check of a named snapshot. It has the sources of the next newer state.
 	verifiedSources map[uint64]*sourceSet
@@ -122,7 +122,7 @@ func checkSnapshot(ctx context.Context, config Config, finish func(context.Conte
 	if err := c.checkCounters(ctx); err != nil {
 		return nil, err
 	}
-	if c.report.Chunks, err = c.content.GetChunkClient().SurveyPayloads(ctx, c.rangeConcurrency); err != nil {
+	if c.report.Chunks, err = c.content.GetChunkClient().MeasureRedundancy(ctx, c.rangeConcurrency); err != nil {
 		return nil, fmt.Errorf("count the copies and fragments of chunks: %w", err)
 	}
 	return &c.report, finish(ctx, c)

@@ -84,14 +84,14 @@ func (c *Collector) findOldestView(ctx context.Context, inode uint64) (int64, er
 	return oldestTimestamp, err
 }
 
-// expireViewLeases records one more silent period in each lease, or deletes it after the last.
+// expireViewLeases records one more missed renewal in each lease, or deletes it after the last.
 // A period begins only when its predecessor is committed, so an outage of any length counts as at most one.
 func (c *Collector) expireViewLeases(ctx context.Context, _ uint64, rows []*wire.Row) error {
 	operations := make([]*wire.Operation, len(rows))
 	for index, row := range rows {
 		operation := kvclient.Delete(row.Group, row.Key)
-		if silentCount := row.Value.GetField(schema.ViewLeaseFieldSilentPeriodCount) + 1; 0 < silentCount && silentCount < content.LeasePeriodCount {
-			operation = kvclient.Update(row.Group, row.Key, kvclient.SetField(schema.ViewLeaseFieldSilentPeriodCount, silentCount))
+		if missedCount := row.Value.GetField(schema.ViewLeaseFieldMissedRenewalCount) + 1; 0 < missedCount && missedCount < content.LeasePeriodCount {
+			operation = kvclient.Update(row.Group, row.Key, kvclient.SetField(schema.ViewLeaseFieldMissedRenewalCount, missedCount))
 		}
 		operations[index] = operation.WithGuards(kvclient.IsUnchanged(row.Value))
 	}

@@ -20,7 +20,7 @@ type regularFileState struct {
 	// cache is set by the first call of getCache.
 	cache          *sizecache.Cache
 	cacheOnce      sync.Once
-	sizes          transfer.SizeHistory
+	sizes          transfer.SizeLog
 	lockedRequests lockedRequests
 }
 

@@ -1,6 +1,6 @@
 package mount
 
-// A request whose arguments are unreadable is refused if it names an outdated size in the transfer.SizeHistory
+// A request whose arguments are unreadable is refused if it names an outdated size in the transfer.SizeLog
 // of its node. These functions shorten that history, which needs the inode lock. If one fails, a refusal is the only effect.
 
 import (

@@ -91,8 +91,8 @@ func GarbageRecordKey(recordID uint64) []byte {
 const (
 	// ViewLeaseFieldTimestamp is the timestamp of the view's snapshot.
 	ViewLeaseFieldTimestamp = iota
-	// ViewLeaseFieldSilentPeriodCount is raised by maintenance, and cleared by a renewal.
-	ViewLeaseFieldSilentPeriodCount
+	// ViewLeaseFieldMissedRenewalCount is raised by maintenance, and cleared by a renewal.
+	ViewLeaseFieldMissedRenewalCount
 )
 
 // ViewLeasePrefix returns the prefix of an inode's view leases.

@@ -40,7 +40,7 @@ type writeState struct {
 	// overdueCheckpointBytes replaces overdueBytes for the payloads of checkpoints.
 	overdueCheckpointBytes *semaphore.Weighted
 	// failingNodes get no coded write.
-	failingNodes faultHistory
+	failingNodes faultTable
 	// outlierTimes maps a node ID to the time.Time at which it was last found to be an outlier.
 	outlierTimes sync.Map
 	// fullTimes maps a node ID to the time.Time at which it last refused a part for lack of space.
@@ -56,7 +56,7 @@ type readState struct {
 	// nodeProgress maps a node ID to its *clock.TransferProgress.
 	nodeProgress sync.Map
 	// lateNodes are the last choice for a fragment.
-	lateNodes faultHistory
+	lateNodes faultTable
 	// decodeDebt is about the number of reads that must pass before a late one may decode early.
 	decodeDebt atomic.Int64
 	layouts    *layoutCache

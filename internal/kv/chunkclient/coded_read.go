@@ -175,10 +175,10 @@ func (c *Client) assessVoterResponses(descriptor *wire.RangeDescriptor, restoreE
 		address, isKnown := c.router.GetAddress(member.NodeId)
 		return isKnown && !slices.Contains(unreachableAddresses, address)
 	}
-	isSilentVoter := func(member *wire.ReplicaDescriptor) bool {
+	isUnresponsiveVoter := func(member *wire.ReplicaDescriptor) bool {
 		return member.Role != wire.ReplicaDescriptor_LEARNER && !hasResponded(member)
 	}
-	return descriptor.HasMajority(hasResponded), !slices.ContainsFunc(descriptor.Replicas, isSilentVoter)
+	return descriptor.HasMajority(hasResponded), !slices.ContainsFunc(descriptor.Replicas, isUnresponsiveVoter)
 }
 
 func (c *Client) restoreSlice(ctx context.Context, members []*wire.ReplicaDescriptor, part *wire.PayloadSlice) (*buffer.Buffer, error) {

@@ -45,7 +45,7 @@ func (c *Client) avoidsUnresponsiveMember(descriptor *wire.RangeDescriptor) bool
 // refreshPressures fetches the gossiped pressure of the nodes of many coded ranges, unless a general overload is known.
 // The members of a client's own few writes are too small a sample to show one.
 func (c *Client) refreshPressures() {
-	if c.router.Pressures.BeginSurvey() {
+	if c.router.Pressures.BeginRefresh() {
 		c.router.RefreshRoutePageInBackground(wire.FirstCodedGroup)
 	}
 }

@@ -94,8 +94,8 @@ type Client struct {
 
 	unsettled      unsettledSet
 	busyLocalities busyLocalities
-	// history is nil without Config.DetectsRestore.
-	history *observedHistory
+	// restoreDetector is nil without Config.DetectsRestore.
+	restoreDetector *restoreDetector
 	// cache is nil without Config.UsesLeases.
 	cache         *leaseCache
 	pollers       recallPollers
@@ -127,7 +127,7 @@ func New(config Config) *Client {
 	}
 	c.probers = newProberTable(c)
 	if config.DetectsRestore {
-		c.history = newObservedHistory()
+		c.restoreDetector = newRestoreDetector()
 	}
 	if config.UsesLeases {
 		c.cache = newLeaseCache()

@@ -20,7 +20,7 @@ type ReplicaDifference struct {
 }
 
 // CompareReplicas compares the rows of every voter of every range in the snapshot, for up to concurrency ranges at once.
-func (s *Snapshot) CompareReplicas(ctx context.Context, concurrency int) (differences []ReplicaDifference, err error) {
+func (s *ReadSnapshot) CompareReplicas(ctx context.Context, concurrency int) (differences []ReplicaDifference, err error) {
 	var mutex sync.Mutex
 	var unreachableNodes sync.Map
 	err = s.client.VisitRanges(ctx, s.firstGroup, s.lastGroup, concurrency, func(ctx context.Context, firstGroup, lastGroup uint64) error {
@@ -33,7 +33,7 @@ func (s *Snapshot) CompareReplicas(ctx context.Context, concurrency int) (differ
 	return differences, err
 }
 
-func (s *Snapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint64, unreachableNodes *sync.Map) ([]ReplicaDifference, error) {
+func (s *ReadSnapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint64, unreachableNodes *sync.Map) ([]ReplicaDifference, error) {
 	var differences []ReplicaDifference
 	for group := firstGroup; ; {
 		expected, err := s.fetchChecksum(ctx, s.buildChecksumRequest(group, lastGroup))
@@ -54,12 +54,12 @@ func (s *Snapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint
 	}
 }
 
-func (s *Snapshot) buildChecksumRequest(firstGroup, lastGroup uint64) *wire.RangeRequest {
+func (s *ReadSnapshot) buildChecksumRequest(firstGroup, lastGroup uint64) *wire.RangeRequest {
 	return &wire.RangeRequest{Group: firstGroup, Body: &wire.RangeRequest_Checksum{Checksum: &wire.ChecksumRequest{Timestamp: s.Timestamp, LastGroup: lastGroup}}}
 }
 
 // fetchChecksum limits the retries to the client's timeout. An attempt reads a whole range, and has no limit.
-func (s *Snapshot) fetchChecksum(ctx context.Context, request *wire.RangeRequest) (*wire.RangeResponse, error) {
+func (s *ReadSnapshot) fetchChecksum(ctx context.Context, request *wire.RangeRequest) (*wire.RangeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(s.client.timeout, cancel)
@@ -79,7 +79,7 @@ const replicaAttemptLimit = 60
 
 // compareRange adds to unreachableNodes the nodes on which no attempt reaches a replica, and does not retry that
 // failure for those that are already in it. A dead node or a replaced disk would otherwise delay every range.
-func (s *Snapshot) compareRange(
+func (s *ReadSnapshot) compareRange(
 	ctx context.Context, request *wire.RangeRequest, expected *wire.RangeResponse, unreachableNodes *sync.Map,
 ) ([]ReplicaDifference, error) {
 	var differences []ReplicaDifference

@@ -231,7 +231,7 @@ func (c *Client) sendAttempt(
 		return nil, nil, fmt.Errorf("the address of node %016x is unknown", nodeID)
 	}
 	request.ObservedTimestamp = c.observedTimestamp.Load()
-	if err := c.history.prepareRequest(request); err != nil {
+	if err := c.restoreDetector.prepareRequest(request); err != nil {
 		return nil, nil, err
 	}
 	response := &wire.RangeResponse{}
@@ -250,7 +250,7 @@ func (c *Client) sendAttempt(
 	}
 	c.observeResponse(response)
 	c.busyLocalities.observeResponse(request.Group, response)
-	switch err = c.history.observeResponse(address, response); {
+	switch err = c.restoreDetector.observeResponse(address, response); {
 	case err != nil:
 	case response.Error != nil:
 		c.routes.Insert(response.Error.Route)

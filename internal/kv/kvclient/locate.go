@@ -140,7 +140,7 @@ func (c *Client) findRoute(ctx context.Context, group uint64) (*wire.Route, erro
 		}
 		retry.record(c.refreshRoute(ctx, group))
 		// A restored cluster has only older routes than a half of a lost split, which never fill the other half.
-		retry.record(c.history.getFailure())
+		retry.record(c.restoreDetector.getFailure())
 	}
 }
 

@@ -25,7 +25,7 @@ const MaxDescribedGroupCount = 256
 // It needs a majority of each range, and no leader. A recovery requires that the survivors are no majority,
 // so every majority that answers includes either a recovered replica, or a node that disproves the loss.
 func (r Router) ConfirmRecoveryNumbers(ctx context.Context, expectedNumbers map[uint64]uint64) error {
-	check := recoveryCheck{router: r, unconfirmed: maps.Clone(expectedNumbers), witnessIDs: map[uint64][]uint64{}}
+	check := recoveryCheck{router: r, unconfirmed: maps.Clone(expectedNumbers), confirmingNodeIDs: map[uint64][]uint64{}}
 	for retry := (retryState{}); len(check.unconfirmed) > 0; {
 		if err := retry.wait(ctx); err != nil {
 			return fmt.Errorf("confirm the ranges of %d groups with staged bytes: %w", len(check.unconfirmed), err)
@@ -42,10 +42,10 @@ func (r Router) ConfirmRecoveryNumbers(ctx context.Context, expectedNumbers map[
 // recoveryCheck is the state of one ConfirmRecoveryNumbers.
 type recoveryCheck struct {
 	router Router
-	// unconfirmed holds the expected recovery number of each group that lacks a majority of witnesses.
+	// unconfirmed holds the expected recovery number of each group that lacks a majority of confirmations.
 	unconfirmed map[uint64]uint64
-	// witnessIDs holds, by group, the nodes whose replicas have that number.
-	witnessIDs map[uint64][]uint64
+	// confirmingNodeIDs holds, by group, the nodes whose replicas have that number.
+	confirmingNodeIDs map[uint64][]uint64
 }
 
 // replicaReport is the answer of one node.
@@ -59,7 +59,7 @@ type replicaReport struct {
 func (c *recoveryCheck) askMembers(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	clear(c.witnessIDs) // A recovery may have followed the answers of an earlier round.
+	clear(c.confirmingNodeIDs) // A recovery may have followed the answers of an earlier round.
 	requests, err := c.planRequests(ctx)
 	if err != nil {
 		return err
@@ -104,7 +104,7 @@ func (c *recoveryCheck) planRequests(ctx context.Context) (map[uint64]*wire.Desc
 	return requests, nil
 }
 
-// addReport counts the witnesses of a group in its newest known descriptor.
+// addReport counts the confirmations of a group in its newest known descriptor.
 func (c *recoveryCheck) addReport(report replicaReport) error {
 	for _, route := range report.routes {
 		c.router.Routes.Insert(route)
@@ -114,13 +114,13 @@ func (c *recoveryCheck) addReport(report replicaReport) error {
 		if newest.GetRecoveryNumber() > expectedNumber {
 			return fmt.Errorf("%w: the range of group %#x has been recovered since it stored staged bytes", ErrAborted, group)
 		}
-		isWitness := slices.ContainsFunc(report.routes, func(route *wire.Route) bool {
+		isConfirming := slices.ContainsFunc(report.routes, func(route *wire.Route) bool {
 			return route.Range.ContainsGroup(group) && route.Range.GetRecoveryNumber() == expectedNumber
 		})
-		if isWitness {
-			c.witnessIDs[group] = append(c.witnessIDs[group], report.nodeID)
+		if isConfirming {
+			c.confirmingNodeIDs[group] = append(c.confirmingNodeIDs[group], report.nodeID)
 		}
-		if newest != nil && newest.HasNodeMajority(func(nodeID uint64) bool { return slices.Contains(c.witnessIDs[group], nodeID) }) {
+		if newest != nil && newest.HasNodeMajority(func(nodeID uint64) bool { return slices.Contains(c.confirmingNodeIDs[group], nodeID) }) {
 			delete(c.unconfirmed, group)
 		}
 	}

@@ -21,15 +21,15 @@ type sharedHoldTable struct {
 
 type sharedHold struct {
 	// owner renews the hold. Nobody reads from it.
-	owner     *Snapshot
+	owner     *ReadSnapshot
 	userCount int
 }
 
 // HoldShared is Hold for one group and any number of callers, because a range has room for few holds.
 // The snapshot is consistent only for the keys that no transaction on several ranges increments.
-func (c *Client) HoldShared(ctx context.Context, group uint64) (*Snapshot, error) {
+func (c *Client) HoldShared(ctx context.Context, group uint64) (*ReadSnapshot, error) {
 	hold := c.joinHold(group)
-	snapshot := &Snapshot{client: c, released: hold.owner.released, stopRenewal: sync.OnceFunc(func() { c.leaveHold(group, hold) })}
+	snapshot := &ReadSnapshot{client: c, released: hold.owner.released, stopRenewal: sync.OnceFunc(func() { c.leaveHold(group, hold) })}
 	// For a hold that exists, an acquisition only returns the current timestamp.
 	timestamp, _, err := hold.owner.sendToRanges(ctx, wire.HoldRequest_ACQUIRE)
 	if err != nil {

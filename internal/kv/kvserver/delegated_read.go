@@ -57,7 +57,7 @@ func (d *delegatedReads) admitRead(index int, delegation *wire.Delegation) bool 
 }
 
 // checkDelegations returns a *statemachine.DelegatedError if request needs a revocation. It runs under the replica's read lock.
-func (r *rangeServer) checkDelegations(request snapshotRequest) error {
+func (r *rangeServer) checkDelegations(request readSnapshotRequest) error {
 	// A hold has revoked the delegations that began before its timestamp.
 	if request.timestamp != 0 {
 		return nil

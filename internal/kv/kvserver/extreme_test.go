@@ -107,7 +107,7 @@ func (g requestGenerator) generateRequest() (rpc.Method, rpc.Message) {
 	case 0:
 		drawn = drawElement(g,
 			call{kvclient.MethodLocate, &wire.LocateRequest{}}, call{kvclient.MethodPollRecalls, &wire.RecallRequest{}},
-			call{payloadclient.MethodFetch, &wire.FetchPayloadRequest{}}, call{payloadclient.MethodSurvey, &wire.SurveyPayloadsRequest{}},
+			call{payloadclient.MethodFetch, &wire.FetchPayloadRequest{}}, call{payloadclient.MethodInventory, &wire.PayloadInventoryRequest{}},
 			call{logclient.MethodAppendLogs, &wire.AppendLogsRequest{}}, call{logclient.MethodFenceLog, &wire.ReadLogsRequest{}})
 	case 1, 2:
 		// A whole random transaction is rarely valid.

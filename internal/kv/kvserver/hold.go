@@ -40,7 +40,7 @@ func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, hol
 				return statemachine.ErrOutOfBounds
 			}
 			timestamp, conflict = r.GetState().Timestamp, r.FindReadConflict(span, holdTimestamp)
-			return r.checkDelegations(snapshotRequest{spans: []mvcc.Span{span}})
+			return r.checkDelegations(readSnapshotRequest{spans: []mvcc.Span{span}})
 		})
 		return timestamp, conflict, err
 	})
@@ -50,7 +50,7 @@ func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, hol
 // of request.Timestamp. Marks are not versioned, so it omits them.
 func (r *rangeServer) computeChecksum(ctx context.Context, firstGroup uint64, request *wire.ChecksumRequest) (checksum uint32, lastGroup uint64, err error) {
 	spans := []mvcc.Span{{FirstGroup: firstGroup, LastGroup: max(firstGroup, request.LastGroup)}}
-	_, err = r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp, acceptsStale: true}, func(reader *mvcc.Reader) {
+	_, err = r.readSnapshot(ctx, readSnapshotRequest{spans: spans, timestamp: request.Timestamp, acceptsStale: true}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(spans[0]) {
 			row.Value.IsMarked = false
 			// Generated marshaling cannot fail.

@@ -81,7 +81,7 @@ func (r *rangeServer) leaseAfterCommit(ctx context.Context, id *wire.RequestID, 
 	if !slices.ContainsFunc(durations, func(duration time.Duration) bool { return duration > 0 }) {
 		return nil
 	}
-	timestamp, conflict, err := r.tryReadSnapshot(ctx, snapshotRequest{spans: spans, reads: request.Reads}, func(reader *mvcc.Reader) {
+	timestamp, conflict, err := r.tryReadSnapshot(ctx, readSnapshotRequest{spans: spans, reads: request.Reads}, func(reader *mvcc.Reader) {
 		builder := resultBuilder{ctx: ctx}
 		for position, index := range indexes {
 			if durations[position] > 0 {

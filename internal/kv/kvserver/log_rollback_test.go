@@ -11,7 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
-func TestFenceWaitsForASlowWitnessOfAnUndetectedRollback(t *testing.T) {
+func TestFenceWaitsForASlowPeerThatCanDetectARollback(t *testing.T) {
 	const restoredIndex, laggingIndex, completeIndex = 0, 1, 2
 	config := testcluster.Config{ConfigureNode: func(_ int, config *node.Config) { config.MarkerDirectory = "" }}
 	runLogTest(t, config, func(_ *testing.T, log *testLog) {

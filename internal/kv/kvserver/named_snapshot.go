@@ -111,7 +111,7 @@ func (r *rangeServer) acquireAttemptHold(ctx context.Context, command *wire.Name
 func (r *rangeServer) revokeWithoutContention(ctx context.Context, span mvcc.Span) error {
 	for {
 		cause := r.replica.View(func(*wire.RangeDescriptor) error {
-			return r.checkDelegations(snapshotRequest{spans: []mvcc.Span{span}})
+			return r.checkDelegations(readSnapshotRequest{spans: []mvcc.Span{span}})
 		})
 		if mayRepeat, err := r.revokeConflicts(ctx, cause, false); !mayRepeat {
 			return err

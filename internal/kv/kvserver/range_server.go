@@ -24,16 +24,16 @@ type rangeServer struct {
 	store   *Store
 	replica *replication.Replica
 
-	waiters      waiterSet
-	appends      *appendBatcher
-	registry     *readlease.Registry
-	applyHistory readlease.ApplyHistory
-	availability availabilityTracker
-	reservations reservationTable
-	fairQueue    fairQueue
-	load         loadMeter
-	maintenance  maintenanceState
-	markScans    markScanState
+	waiters       waiterSet
+	appends       *appendBatcher
+	registry      *readlease.Registry
+	applyTimeline readlease.ApplyTimeline
+	availability  availabilityTracker
+	reservations  reservationTable
+	fairQueue     fairQueue
+	load          loadMeter
+	maintenance   maintenanceState
+	markScans     markScanState
 	// slowCommandTime is the end of the last proposal that has taken clock.SlowTransferDuration, or nil.
 	slowCommandTime atomic.Pointer[time.Time]
 	// inlineBytes is limited by maxRangeInlineBytes.

@@ -62,7 +62,7 @@ func (r *rangeServer) readStoredKeys(ctx context.Context, request *wire.ReadRequ
 	}
 	for reservedBytes := unreservedResponseBytes; ; {
 		builder := resultBuilder{ctx: ctx, reservedBytes: reservedBytes}
-		timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp, isNamed: request.IsNamedSnapshot, delegated: delegated, reads: request.Reads}, func(reader *mvcc.Reader) {
+		timestamp, err := r.readSnapshot(ctx, readSnapshotRequest{spans: spans, timestamp: request.Timestamp, isNamed: request.IsNamedSnapshot, delegated: delegated, reads: request.Reads}, func(reader *mvcc.Reader) {
 			for index := 0; index < len(spans) && builder.byteCount <= maxResponseBytes && builder.reserveMemory(); index++ {
 				results[index] = builder.buildResult(reader, request.Reads[index], spans[index], leaseDurations[index])
 			}

@@ -37,7 +37,7 @@ func (r *rangeServer) readPayloads(
 ) (*buffer.Buffer, error) {
 	span := mvcc.NewSpan(group, wire.AppendOffset(request.Prefix, request.Offset+1), wire.GetPrefixEnd(request.Prefix))
 	var parts []*wire.PayloadSlice
-	_, err := r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{span}, acceptsStale: acceptsStale}, func(reader *mvcc.Reader) {
+	_, err := r.readSnapshot(ctx, readSnapshotRequest{spans: []mvcc.Span{span}, acceptsStale: acceptsStale}, func(reader *mvcc.Reader) {
 		parts = findPayloadSlices(reader, span, request)
 	})
 	if err != nil {

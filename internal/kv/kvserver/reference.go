@@ -27,7 +27,7 @@ func (r *rangeServer) followReference(ctx context.Context, request *wire.ReadReq
 	}
 	builder := resultBuilder{ctx: ctx, byteCount: (&wire.RangeResponse{ReadResults: results}).SizeVT(), reservedBytes: unreservedResponseBytes}
 	var keyResult, headerResult *wire.ReadResult
-	timestamp, conflict, err := r.tryReadSnapshot(ctx, snapshotRequest{spans: spans}, func(reader *mvcc.Reader) {
+	timestamp, conflict, err := r.tryReadSnapshot(ctx, readSnapshotRequest{spans: spans}, func(reader *mvcc.Reader) {
 		keyResult, headerResult = builder.buildResult(reader, reads[0], spans[0], durations[0]), builder.buildResult(reader, reads[1], spans[1], durations[1])
 		if length := headerResult.Value.GetField(wire.ExtentFieldLength); 0 < length && length <= reference.MaxWindowLength {
 			reads[1].Selection = &wire.Read_ExtentScan{ExtentScan: &wire.ExtentScan{EndOffset: length}}

@@ -35,7 +35,7 @@ type Config struct {
 	// IsFirstStart reports that no earlier process has had the node ID.
 	IsFirstStart bool
 	// Routes is what the node has heard of all ranges.
-	Routes payloadserver.RouteDirectory
+	Routes payloadserver.RouteCache
 	// Router sends the commit protocol's requests to other ranges.
 	Router *kvclient.Client
 	// RevokeDelegation ends the write delegations that requests conflict with.

@@ -60,7 +60,7 @@ func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Chang
 	}
 	key := readlease.Key{Group: change.Group, Key: string(change.Key)}
 	span := mvcc.NewSpan(change.Group, wire.SubscriberPrefix(), wire.GetPrefixEnd(wire.SubscriberPrefix()))
-	_, err := r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{span}}, func(reader *mvcc.Reader) {
+	_, err := r.readSnapshot(ctx, readSnapshotRequest{spans: []mvcc.Span{span}}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(span) {
 			clientID := uint64(row.Value.GetField(wire.SubscriberFieldClientID))
 			expiry := inherited.GetExpiry(clientID, time.Duration(row.Value.GetField(wire.SubscriberFieldExtension)))
@@ -68,7 +68,7 @@ func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Chang
 				continue // The key may be new, and must then not be removed before its first renewal.
 			}
 			if remaining := time.Duration(row.Value.GetField(wire.SubscriberFieldRemainingDuration)); remaining != 0 {
-				expiry = min(expiry, r.applyHistory.GetApplyTime(row.Value.Timestamp, r.store.clock.source.ReadMonotonic())+remaining)
+				expiry = min(expiry, r.applyTimeline.GetApplyTime(row.Value.Timestamp, r.store.clock.source.ReadMonotonic())+remaining)
 			}
 			r.store.leases.InheritSubscriber(clientID, key, tenure, expiry)
 			r.registry.TrackRegistration(readlease.Registration{ClientID: clientID, Group: row.Group, Key: string(row.Key)}, expiry)

@@ -71,7 +71,7 @@ func (s *Store) fetchClock(ctx context.Context) {
 // Load implements replication.StateMachine.
 func (r *rangeServer) Load(descriptor *wire.RangeDescriptor, state []byte) error {
 	defer r.observeState()
-	r.applyHistory.Reset()
+	r.applyTimeline.Reset()
 	return r.Machine.Load(descriptor, state)
 }
 
@@ -87,5 +87,5 @@ func (r *rangeServer) observeState() {
 	r.markScans.changeCount.Add(1)
 	r.store.clock.observeOffset(r.GetState().TimestampOffset)
 	r.store.clock.observeTimestamp(r.GetState().Timestamp)
-	r.applyHistory.RecordApply(r.GetState().Timestamp, r.store.clock.source.ReadMonotonic())
+	r.applyTimeline.RecordApply(r.GetState().Timestamp, r.store.clock.source.ReadMonotonic())
 }

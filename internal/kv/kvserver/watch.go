@@ -24,7 +24,7 @@ func (r *rangeServer) waitForChange(ctx context.Context, group uint64, request *
 	defer stop()
 	// A former leader may never apply the change, so the next read must send the client elsewhere.
 	leadershipChanged := r.replica.WatchLeadership()
-	_, err = r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{newKeySpan(group, request.Key)}}, func(reader *mvcc.Reader) {
+	_, err = r.readSnapshot(ctx, readSnapshotRequest{spans: []mvcc.Span{newKeySpan(group, request.Key)}}, func(reader *mvcc.Reader) {
 		isChanged = reader.Get(group, request.Key).GetTimestamp() != request.Timestamp
 	})
 	if isChanged || err != nil {

@@ -24,7 +24,7 @@ const (
 	fullScanInterval = 30 * time.Second
 	// maxPassCount limits the ranges that the background loop examines at once.
 	maxPassCount = 16
-	// batchLength is the number of parts in one survey.
+	// batchLength is the number of parts in one inventory query.
 	batchLength = 128
 	// restoreTimeout frees the slot of a restoration whose sources are stalled.
 	restoreTimeout = 20 * time.Second

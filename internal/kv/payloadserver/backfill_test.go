@@ -187,7 +187,7 @@ func TestReadJoinsCopiesThatNoOneMemberHas(t *testing.T) {
 			expected = append(expected, data.Bytes()...)
 			require.NoError(t, f.client.Chunks.CommitPayload(t.Context(), kvclient.Put(f.group, wire.AppendOffset(nil, int64(len(expected))), &wire.Value{}), data))
 		}
-		f.dropCalls("", payloadclient.MethodSurvey)
+		f.dropCalls("", payloadclient.MethodInventory)
 		f.CrashNode(0)
 		data, err := f.client.Chunks.ReadBytes(t.Context(), f.group, nil, 0, len(expected))
 		require.NoError(t, err)

@@ -19,7 +19,7 @@ func (f *fixture) getBacklog(index int) *wire.PayloadBacklog {
 	return f.getServer(index).GetBacklog()[f.getReplica(0).GetDescriptor().RangeId]
 }
 
-// catchUpDuringWrite makes node 2 survey a key whose bytes arrive 0.5 s later. Each of its fetches takes 1 s.
+// catchUpDuringWrite makes node 2 query the inventories for a key whose bytes arrive 0.5 s later. Each of its fetches takes 1 s.
 func (f *fixture) catchUpDuringWrite(isMarked bool) {
 	f.Network.SetMessageFaults(memnet.MessageFaults{DelayProbability: 1, MinDelay: time.Second, MaxDelay: time.Second, Matches: func(_, _ string, method rpc.Method) bool {
 		return method == payloadclient.MethodStore || method == payloadclient.MethodFetch

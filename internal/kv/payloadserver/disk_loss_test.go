@@ -113,7 +113,7 @@ func TestRareWriterLearnsThatAMemberWasReplacedAtItsAddress(t *testing.T) {
 func (f *fixture) replaceOldMember(oldNodeID uint64, index int) {
 	f.WaitUntil("the leader knows the new ID of the node", func() bool {
 		nodeID := f.GetNode(index).GetID()
-		_, isKnown := f.GetNode(0).GetDirectory().FindMember(nodeID)
+		_, isKnown := f.GetNode(0).GetGossipCache().FindNode(nodeID)
 		return nodeID != oldNodeID && isKnown
 	})
 	require.NoError(f.t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, oldNodeID, index))

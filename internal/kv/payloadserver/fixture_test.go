@@ -157,15 +157,15 @@ func (f *fixture) requireContent() {
 
 // countStoredParts counts the copies and fragments of f.payloads on a node, whatever its slot.
 func (f *fixture) countStoredParts(index int) (count int) {
-	request := &wire.SurveyPayloadsRequest{NodeId: f.GetNode(index).GetID()}
+	request := &wire.PayloadInventoryRequest{NodeId: f.GetNode(index).GetID()}
 	for _, written := range f.payloads {
 		for slot := range max(written.reference.Code.GetFragmentCount(), 1) {
 			request.Parts = append(request.Parts, written.reference.GetStoredPart(uint32(slot)))
 		}
 	}
-	var response *wire.SurveyPayloadsResponse
+	var response *wire.PayloadInventoryResponse
 	f.WaitUntil("the node answers", func() bool {
-		response, _ = payloadclient.Survey(f.t.Context(), f.Admin, f.GetNodeName(index), request)
+		response, _ = payloadclient.QueryInventory(f.t.Context(), f.Admin, f.GetNodeName(index), request)
 		return response != nil
 	})
 	for _, isStored := range response.IsStored {

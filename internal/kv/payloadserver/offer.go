@@ -18,13 +18,13 @@ const offerDuration = 4 * fullScanInterval
 // offerParts tells the voters of descriptor that this node retains parts in store, and reports which of them
 // the range may need. A move completes without a part that cannot be restored at that time.
 func (s *Server) offerParts(ctx context.Context, store *payload.Store, descriptor *wire.RangeDescriptor, parts []*wire.PayloadReference) (areNeeded []bool) {
-	surveyContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+	inventoryContext, cancel := context.WithTimeout(ctx, inventoryTimeout)
 	defer cancel()
 	voters := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member *wire.ReplicaDescriptor) bool { return member.Role == wire.ReplicaDescriptor_LEARNER })
-	responses := concurrent.Map(voters, wire.MaxFragmentCount, func(voter *wire.ReplicaDescriptor) *wire.SurveyPayloadsResponse {
-		return s.sendSurvey(surveyContext, &wire.SurveyPayloadsRequest{NodeId: voter.NodeId, Parts: parts, Group: descriptor.FirstGroup, OfferingNodeId: s.config.NodeID})
+	responses := concurrent.Map(voters, wire.MaxFragmentCount, func(voter *wire.ReplicaDescriptor) *wire.PayloadInventoryResponse {
+		return s.queryInventory(inventoryContext, &wire.PayloadInventoryRequest{NodeId: voter.NodeId, Parts: parts, Group: descriptor.FirstGroup, OfferingNodeId: s.config.NodeID})
 	})
-	answers := map[uint64]*wire.SurveyPayloadsResponse{}
+	answers := map[uint64]*wire.PayloadInventoryResponse{}
 	for index, response := range responses {
 		if response.GetGeneration() == descriptor.Generation && len(response.GetHasKey()) == len(parts) {
 			answers[voters[index].NodeId] = response
@@ -62,18 +62,18 @@ func (s *Server) canFetchPart(ctx context.Context, nodeID uint64, part *wire.Pay
 	return err == nil
 }
 
-// sendSurvey returns nil if the node does not answer.
-func (s *Server) sendSurvey(ctx context.Context, request *wire.SurveyPayloadsRequest) *wire.SurveyPayloadsResponse {
+// queryInventory returns nil if the node does not answer.
+func (s *Server) queryInventory(ctx context.Context, request *wire.PayloadInventoryRequest) *wire.PayloadInventoryResponse {
 	address, isKnown := s.config.ResolveAddress(request.NodeId)
 	if !isKnown {
 		return nil
 	}
-	response, _ := payloadclient.Survey(ctx, s.config.Client, address, request)
+	response, _ := payloadclient.QueryInventory(ctx, s.config.Client, address, request)
 	return response
 }
 
 // acceptOffer reports, for each part of request, whether a key of replica names it.
-func (s *Server) acceptOffer(replica *replication.Replica, request *wire.SurveyPayloadsRequest) (hasKey []bool, err error) {
+func (s *Server) acceptOffer(replica *replication.Replica, request *wire.PayloadInventoryRequest) (hasKey []bool, err error) {
 	s.backlogs.getEntry(replica).offerTimes.Store(request.OfferingNodeId, time.Now())
 	hasKey = make([]bool, len(request.Parts))
 	return hasKey, replica.View(func(*wire.RangeDescriptor) (err error) {

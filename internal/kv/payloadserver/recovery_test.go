@@ -52,7 +52,7 @@ func (f *fixture) destroyParts(indexes ...int) {
 func (f *fixture) isolateWithRetainedParts(index int) (targetIndex int) {
 	name := f.GetNodeName(index)
 	f.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
-		return source == name && method == payloadclient.MethodSurvey
+		return source == name && method == payloadclient.MethodInventory
 	}})
 	targetIndex = f.AddNode()
 	require.NoError(f.t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, f.GetNode(index).GetID(), targetIndex))

@@ -37,7 +37,7 @@ type missingPart struct {
 	reference *wire.PayloadReference
 	index     int
 	sources   []payloadclient.Source
-	// wasMarked reports that the key was marked before the survey, so its write may have been in progress.
+	// wasMarked reports that the key was marked before the inventory query, so its write may have been in progress.
 	wasMarked bool
 }
 
@@ -70,7 +70,7 @@ func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescrip
 	for _, part := range parts {
 		part.wasMarked = s.readHolder(part).GetIsMarked()
 	}
-	isConclusive, commitIndex := s.surveyPeers(ctx, descriptor, parts)
+	isConclusive, commitIndex := s.queryPeerInventories(ctx, descriptor, parts)
 	// The peers free a part when they apply the deletion of its key.
 	isCurrent := sync.OnceValue(func() bool { return s.waitUntilApplied(ctx, descriptor, commitIndex) })
 	slices.SortStableFunc(parts, func(a, b *missingPart) int { return cmp.Compare(a.getSpareCount(), b.getSpareCount()) })
@@ -110,9 +110,9 @@ func (s *Server) isStored(descriptor *wire.RangeDescriptor, part *missingPart) b
 	return isStored
 }
 
-// waitUntilApplied reports whether the replica of descriptor applies index within surveyTimeout.
+// waitUntilApplied reports whether the replica of descriptor applies index within inventoryTimeout.
 func (s *Server) waitUntilApplied(ctx context.Context, descriptor *wire.RangeDescriptor, index uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 	defer cancel()
 	replica, err := s.findReplica(descriptor)
 	for err == nil && replica.GetStatus().AppliedIndex < index {

@@ -69,7 +69,7 @@ func (s *Server) offerRetentions(
 		if err != nil || successor == nil {
 			return cmp.Or(ctx.Err(), err)
 		}
-		if successor != descriptor || len(batch) == payloadclient.MaxSurveyCount {
+		if successor != descriptor || len(batch) == payloadclient.MaxInventoryCount {
 			err = offerBatch()
 		}
 		descriptor, batch = successor, append(batch, retention)

@@ -31,8 +31,8 @@ type RetiredStore struct {
 	GetValue func(ctx context.Context, group uint64, key []byte) (*wire.Value, error)
 	// FreesParts removes each part as soon as the cluster does not need it. It suits a disk that cannot hold both stores.
 	FreesParts bool
-	// trustsSurvey spares the voters the reading of their parts, in a pass that can free nothing.
-	trustsSurvey bool
+	// trustsInventory spares the voters the reading of their parts, in a pass that can free nothing.
+	trustsInventory bool
 }
 
 // freePart removes the key of part and what it holds, if r.FreesParts is set.
@@ -60,11 +60,11 @@ func (r RetiredStore) freeRetention(retention payload.Retention) error {
 // OfferRetiredParts gives the current voters the parts of retired whose payloads they cannot restore.
 // It returns nil once no key of the cluster needs retired. The caller repeats it until then.
 func (s *Server) OfferRetiredParts(ctx context.Context, retired RetiredStore) error {
-	if retired.trustsSurvey = !retired.FreesParts; retired.trustsSurvey {
+	if retired.trustsInventory = !retired.FreesParts; retired.trustsInventory {
 		if err := s.offerAllParts(ctx, retired); err != nil {
 			return err
 		}
-		retired.trustsSurvey = false
+		retired.trustsInventory = false
 	}
 	return s.offerAllParts(ctx, retired)
 }
@@ -75,7 +75,7 @@ func (s *Server) offerAllParts(ctx context.Context, retired RetiredStore) error 
 	var failure error
 	offerBatch := func() {
 		if len(parts) > 0 {
-			s.surveyPeers(ctx, descriptor, parts)
+			s.queryPeerInventories(ctx, descriptor, parts)
 			failure = cmp.Or(failure, cmp.Or(concurrent.Map(parts, maxRestoreCount, func(part *missingPart) error { return s.offerPart(ctx, retired, descriptor, part) })...))
 		}
 		parts = nil
@@ -162,7 +162,7 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 	} else if value == nil {
 		return retired.freePart(part)
 	}
-	failure := fmt.Errorf("%w: key %x, until a survey shows otherwise", errTooFewSources, part.holder)
+	failure := fmt.Errorf("%w: key %x, until an inventory query shows otherwise", errTooFewSources, part.holder)
 	retiredData, err := readRetiredPart(ctx, retired, part)
 	if retiredData == nil && err == nil {
 		// What the other sources have may be only staged, or corrupt.
@@ -208,13 +208,13 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 }
 
 // findVoterSources returns part with only those sources that are voters and confirm their part, until these make retired redundant.
-// A survey also reports a part that is only staged, or whose corruption no read has found yet.
+// An inventory query also reports a part that is only staged, or whose corruption no read has found yet.
 func (s *Server) findVoterSources(ctx context.Context, retired RetiredStore, descriptor *wire.RangeDescriptor, part *missingPart) *missingPart {
 	held := &missingPart{reference: part.reference}
 	for _, member := range descriptor.Replicas {
 		source := s.getSource(member, part)
 		if member.Role != wire.ReplicaDescriptor_LEARNER && slices.Contains(part.sources, source) &&
-			(retired.trustsSurvey || !retired.isRedundant(held) && s.confirmPart(ctx, newStoreRequest(descriptor, member, part))) {
+			(retired.trustsInventory || !retired.isRedundant(held) && s.confirmPart(ctx, newStoreRequest(descriptor, member, part))) {
 			held.sources = append(held.sources, source)
 		}
 	}

@@ -21,8 +21,8 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
-// RouteDirectory holds committed descriptors, which may be outdated.
-type RouteDirectory interface {
+// RouteCache holds committed descriptors, which may be outdated.
+type RouteCache interface {
 	// FindRoute returns nil if the range of group is unknown.
 	FindRoute(group uint64) *wire.Route
 }
@@ -35,7 +35,7 @@ type Config struct {
 	Client *rpc.Client
 	// ResolveAddress must not block.
 	ResolveAddress func(nodeID uint64) (string, bool)
-	Routes         RouteDirectory
+	Routes         RouteCache
 	Logger         *slog.Logger
 	// MaxCacheBytes limits the cache of fragments, which follows the available memory above 64 MiB. 0 selects 64 MiB.
 	MaxCacheBytes int64
@@ -88,7 +88,7 @@ func (s *Server) Start(host *replication.Host, server *rpc.Server) {
 	rpc.Handle(server, payloadclient.MethodStore, s.handleStore)
 	rpc.Handle(server, methodStoreRetired, s.handleStoreRetired)
 	rpc.Handle(server, payloadclient.MethodFetch, s.handleFetch)
-	rpc.Handle(server, payloadclient.MethodSurvey, s.handleSurvey)
+	rpc.Handle(server, payloadclient.MethodInventory, s.handleInventory)
 	rpc.Handle(server, payloadclient.MethodCatchUp, s.handleCatchUp)
 	for _, run := range []func(context.Context){s.runBackfill, s.runRetention, s.releaseFormat1Holders} {
 		s.startWhenConfirmed(run)

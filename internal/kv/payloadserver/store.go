@@ -62,7 +62,7 @@ func (s *Server) storePart(ctx context.Context, request *wire.StorePayloadReques
 	return response, nil, nil
 }
 
-// acknowledgePart runs once a survey would report the part, so the generation that it reads is late enough.
+// acknowledgePart runs once an inventory query would report the part, so the generation that it reads is late enough.
 func (s *Server) acknowledgePart(ctx context.Context, request *wire.StorePayloadRequest, key *keyWait) (*wire.StorePayloadResponse, error) {
 	route, hasKey, err := key.waitForDurableKey(ctx)
 	response := &wire.StorePayloadResponse{Generation: route.GetRange().GetGeneration()}

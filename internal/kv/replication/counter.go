@@ -52,11 +52,11 @@ func readCounters(db *engine.Engine, prefix string) (map[uint64]*wire.WriteCount
 	})
 }
 
-// writeHistory is every value of the write counter that this disk has had.
+// incarnationTable is every value of the write counter that this disk has had.
 //
 // A bare number would not do: a restored disk that runs for a while reaches the
 // value that a peer remembers, but never under the same incarnation.
-type writeHistory struct {
+type incarnationTable struct {
 	// previous holds the last counter of each earlier incarnation.
 	previous map[uint64]*wire.WriteCounter
 	// first is the counter with which this incarnation began.
@@ -65,15 +65,15 @@ type writeHistory struct {
 
 // beginIncarnation durably records the last counter of the previous incarnation,
 // which is the highest one in records, and draws a new incarnation.
-func beginIncarnation(db *engine.Engine, records map[uint64]*storedReplica) (*writeHistory, error) {
+func beginIncarnation(db *engine.Engine, records map[uint64]*storedReplica) (*incarnationTable, error) {
 	previous, err := readCounters(db, incarnationKeyPrefix)
 	if err != nil {
 		return nil, err
 	}
 	last := findLastCounter(previous, records)
-	history := &writeHistory{previous: previous, first: &wire.WriteCounter{Incarnation: generateID(), Value: last.Value + 1}}
-	return history, db.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
-		for _, counter := range []*wire.WriteCounter{last, history.first} {
+	incarnations := &incarnationTable{previous: previous, first: &wire.WriteCounter{Incarnation: generateID(), Value: last.Value + 1}}
+	return incarnations, db.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
+		for _, counter := range []*wire.WriteCounter{last, incarnations.first} {
 			if counter.Incarnation == 0 {
 				continue
 			}
@@ -98,12 +98,12 @@ func findLastCounter(previous map[uint64]*wire.WriteCounter, records map[uint64]
 	return last
 }
 
-func (w *writeHistory) hasPreviousIncarnation() bool {
+func (w *incarnationTable) hasPreviousIncarnation() bool {
 	return len(w.previous) > 0
 }
 
 // contains reports whether this disk has had counter. A nil counter claims nothing.
-func (w *writeHistory) contains(counter *wire.WriteCounter) bool {
+func (w *incarnationTable) contains(counter *wire.WriteCounter) bool {
 	return counter == nil || counter.Incarnation == w.first.Incarnation || counter.Value <= w.previous[counter.Incarnation].GetValue()
 }
 
@@ -112,7 +112,7 @@ func (w *writeHistory) contains(counter *wire.WriteCounter) bool {
 // A copy has no timeout, and also waits for its log floors. An original gets them before firstVoteTime.
 func (h *Host) waitForDiskConfirmation() bool {
 	if h.config.RequiresAllPeers {
-		h.waitForWitnesses()
+		h.waitForPeerConfirmation()
 		return h.ctx.Err() == nil
 	}
 	deadline := time.Now().Add(confirmationTimeout)

@@ -24,9 +24,9 @@ func (t CounterTable) GetOwnCounter() *wire.WriteCounter {
 
 // CheckOwnCounter returns ErrStaleDisk if this disk never had counter, which the node senderID holds.
 func (t CounterTable) CheckOwnCounter(senderID uint64, counter *wire.WriteCounter) error {
-	if history := t.host.history; !history.contains(counter) {
+	if incarnations := t.host.incarnations; !incarnations.contains(counter) {
 		return fmt.Errorf("%w: node %016x has seen write counter %d of incarnation %x, and the disk has %d",
-			ErrStaleDisk, senderID, counter.Value, counter.Incarnation, history.previous[counter.Incarnation].GetValue())
+			ErrStaleDisk, senderID, counter.Value, counter.Incarnation, incarnations.previous[counter.Incarnation].GetValue())
 	}
 	return nil
 }

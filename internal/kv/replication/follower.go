@@ -29,7 +29,7 @@ type promise struct {
 	leaderID uint64
 	term     uint64
 	peer     *peer
-	epoch    uint64
+	grantID  uint64
 }
 
 // followerState is the state of a replica that does not lead.
@@ -84,8 +84,8 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 		f.acknowledged = previous.acknowledged
 	}
 	// A leader without support postpones no election.
-	if epoch := p.state.Load().Epoch; epoch != 0 {
-		f.promise = promise{leaderID: message.FromReplicaId, term: message.Term, peer: p, epoch: epoch}
+	if grantID := p.state.Load().IssuedGrantID; grantID != 0 {
+		f.promise = promise{leaderID: message.FromReplicaId, term: message.Term, peer: p, grantID: grantID}
 		r.election.campaignState = campaignState{}
 		r.election.backoff.recordLeader(now)
 	}
@@ -94,7 +94,7 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 // isBound reports whether the replica has a promise to keep. It releases one whose epoch has ended.
 func (r *Replica) isBound() bool {
 	promise := r.follower.promise
-	if promise.leaderID != raft.None && promise.peer.state.Load().Epoch != promise.epoch {
+	if promise.leaderID != raft.None && promise.peer.state.Load().IssuedGrantID != promise.grantID {
 		r.releasePromise()
 	}
 	return r.follower.promise.leaderID != raft.None

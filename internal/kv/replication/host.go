@@ -36,15 +36,15 @@ type Host struct {
 	stopOnce  sync.Once
 	closeOnce sync.Once
 
-	replicas  *replicaTable
-	logs      *raftlog.Store
-	logWriter *logWriter
-	scheduler *scheduler
-	history   *writeHistory
+	replicas     *replicaTable
+	logs         *raftlog.Store
+	logWriter    *logWriter
+	scheduler    *scheduler
+	incarnations *incarnationTable
 
-	snapshotSender   *snapshotSender
-	snapshotReceiver *snapshotReceiver
-	merger           Merger
+	raftSnapshotSender   *raftSnapshotSender
+	raftSnapshotReceiver *raftSnapshotReceiver
+	merger               Merger
 
 	peerMutex sync.RWMutex
 	peers     map[uint64]*peer
@@ -83,7 +83,7 @@ func Open(config Config) (*Host, error) {
 	if err := markLostRows(config, records); err != nil {
 		return nil, fmt.Errorf("mark the replicas that lack rows: %w", err)
 	}
-	history, err := beginIncarnation(config.Engine, records)
+	incarnations, err := beginIncarnation(config.Engine, records)
 	if err != nil {
 		return nil, fmt.Errorf("advance the write counter: %w", err)
 	}
@@ -95,16 +95,16 @@ func Open(config Config) (*Host, error) {
 		logs:            raftlog.NewStore(config.Engine, maxEntryCacheBytes),
 		scheduler:       newScheduler(),
 		transferLimiter: newTransferLimiter(),
-		history:         history,
+		incarnations:    incarnations,
 		peers:           map[uint64]*peer{},
 		diskConfirmed:   make(chan struct{}),
 		logsCaughtUp:    make(chan struct{}),
 		proposalBudget:  semaphore.NewWeighted(maxProposalBytes),
 	}
-	if history.hasPreviousIncarnation() {
+	if incarnations.hasPreviousIncarnation() {
 		h.firstVoteTime = h.readClock() + liveness.Duration
 	}
-	h.snapshotSender, h.snapshotReceiver = newSnapshotSender(h), newSnapshotReceiver(h)
+	h.raftSnapshotSender, h.raftSnapshotReceiver = newRaftSnapshotSender(h), newRaftSnapshotReceiver(h)
 	h.merger.host = h
 	h.tasks, h.ctx = concurrent.NewGroup()
 	h.logWriter = startLogWriter(h)
@@ -116,8 +116,8 @@ func Open(config Config) (*Host, error) {
 	rpc.HandleOneWay(config.Server, methodHeartbeat, h.receiveHeartbeat)
 	rpc.HandleOneWay(config.Server, methodControlMessage, h.receiveMessage)
 	rpc.HandleOneWay(config.Server, methodLogMessage, h.receiveMessage)
-	rpc.Handle(config.Server, methodOfferSnapshot, h.snapshotReceiver.handleSnapshotOffer)
-	rpc.Handle(config.Server, methodFetchSnapshotPage, h.snapshotSender.handleSnapshotPage)
+	rpc.Handle(config.Server, methodOfferSnapshot, h.raftSnapshotReceiver.handleSnapshotOffer)
+	rpc.Handle(config.Server, methodFetchSnapshotPage, h.raftSnapshotSender.handleSnapshotPage)
 	rpc.Handle(config.Server, methodListPositions, h.handleListPositions)
 	rpc.Handle(config.Server, methodConfirmDescriptor, h.merger.handleConfirmation)
 	rpc.Handle(config.Server, methodProbeLink, handleLinkProbe)

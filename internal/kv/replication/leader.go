@@ -18,7 +18,7 @@ const (
 	truncationStepBytes = 1 << 20
 )
 
-// leaderState lasts for one term of leadership. What the lease depends on is in leaseConditions.
+// leaderState lasts for one term of leadership. What the lease depends on is in leaseInputs.
 type leaderState struct {
 	term    uint64
 	members map[uint64]*memberState
@@ -114,7 +114,7 @@ func (r *Replica) endLeadership() bool {
 	if change := r.lease.getLeadership().deferredChange; change != nil {
 		l.waiting = append(l.waiting, change)
 	}
-	r.lease.updateLeadership(func(next *leadership) { next.leaseConditions = leaseConditions{} })
+	r.lease.updateLeadership(func(next *leadership) { next.leaseInputs = leaseInputs{} })
 	r.rejectRequests(l.waiting, nil)
 	for _, p := range l.appended {
 		r.completeProposal(p, nil, ErrUnknownOutcome)
@@ -208,9 +208,9 @@ func (r *Replica) hasPendingRequests() bool {
 // hasLaggingMember reports whether a live member lacks an entry or is not bound in its current epoch.
 func (r *Replica) hasLaggingMember() (isLagging bool) {
 	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
-		if support := r.host.getPeer(member.NodeId).state.Load(); support.IsLive() {
+		if linkState := r.host.getPeer(member.NodeId).state.Load(); linkState.IsLive() {
 			isLagging = isLagging || r.leader.getMember(member.ReplicaId).lacksRows ||
-				progress.Match < r.log.GetLastIndex() || r.lease.getLeadership().findPromise(member.ReplicaId).epoch != support.Grant.Epoch
+				progress.Match < r.log.GetLastIndex() || r.lease.getLeadership().findPromise(member.ReplicaId).grantID != linkState.Grant.ID
 		}
 	})
 	return isLagging

@@ -14,14 +14,14 @@ import (
 type leadership struct {
 	// route.Range is the applied descriptor, or nil while the replica is uninitialized.
 	route *wire.Route
-	leaseConditions
+	leaseInputs
 	// superseded is closed when a newer leadership is published.
 	superseded chan struct{}
 }
 
-// leaseConditions holds the only copy of each fact on which the lease depends, so
+// leaseInputs holds the only copy of each fact on which the lease depends, so
 // none can change without being published. It is zero unless the replica leads.
-type leaseConditions struct {
+type leaseInputs struct {
 	// leaderID is the replica's own ID.
 	leaderID uint64
 	// isReady is true once an entry of the term is applied, and so every earlier entry.
@@ -45,7 +45,7 @@ type leaseConditions struct {
 type memberPromise struct {
 	replicaID uint64
 	peer      *peer
-	epoch     uint64
+	grantID   uint64
 }
 
 func (l *leadership) isLeader() bool {
@@ -81,7 +81,7 @@ func (l *leadership) findPromise(replicaID uint64) memberPromise {
 func (l *leadership) isLeaseValid(now time.Duration) bool {
 	return l.hasLease() && l.route.Range.HasMajority(func(member *wire.ReplicaDescriptor) bool {
 		if promise := l.findPromise(member.ReplicaId); promise.peer != nil {
-			return promise.peer.state.Load().Grant.Covers(promise.epoch, now)
+			return promise.peer.state.Load().Grant.Covers(promise.grantID, now)
 		}
 		return member.ReplicaId == l.leaderID
 	})
@@ -130,17 +130,17 @@ func (l *leaderLease) updateLeadership(edit func(*leadership)) {
 	close(previous.superseded)
 }
 
-// observeSupport records the promise in a response of the leader's term.
-func (l *leaderLease) observeSupport(response *wire.RaftMessage) {
+// observePromise records the promise in a response of the leader's term.
+func (l *leaderLease) observePromise(response *wire.RaftMessage) {
 	replicaID := response.FromReplicaId
-	if response.SupportEpoch == 0 || response.SupportEpoch == l.getLeadership().findPromise(replicaID).epoch {
+	if response.LivenessGrantId == 0 || response.LivenessGrantId == l.getLeadership().findPromise(replicaID).grantID {
 		return
 	}
 	l.updateLeadership(func(next *leadership) {
 		others := slices.DeleteFunc(slices.Clone(next.promises), func(promise memberPromise) bool {
 			return promise.replicaID == replicaID || provesRemoval(next.route.Range, promise.replicaID)
 		})
-		next.promises = slices.Insert(others, 0, memberPromise{replicaID, l.host.getPeer(response.FromNodeId), response.SupportEpoch})
+		next.promises = slices.Insert(others, 0, memberPromise{replicaID, l.host.getPeer(response.FromNodeId), response.LivenessGrantId})
 	})
 }
 

@@ -126,7 +126,7 @@ func (h *Host) runLogFloors() {
 	if h.config.RequiresAllPeers {
 		ctx = h.ctx
 		select {
-		case <-h.diskConfirmed: // waitForWitnesses has collected them.
+		case <-h.diskConfirmed: // waitForPeerConfirmation has collected them.
 		case <-ctx.Done():
 		}
 	} else {
@@ -183,7 +183,7 @@ func (r *Replica) findUnreachedFloor() *wire.ReplicaPosition {
 	}
 	floor, lastIndex := (*floors)[r.rangeID], r.log.GetLastIndex()
 	lastTerm, _ := r.log.Term(lastIndex) // The last index always has a term.
-	if !isBelowPosition(lastTerm, lastIndex, floor) || !r.host.config.RequiresAllPeers && r.host.getPeer(floor.NodeId).state.Load().Epoch == 0 {
+	if !isBelowPosition(lastTerm, lastIndex, floor) || !r.host.config.RequiresAllPeers && r.host.getPeer(floor.NodeId).state.Load().IssuedGrantID == 0 {
 		return nil
 	}
 	return floor

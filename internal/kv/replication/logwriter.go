@@ -53,7 +53,7 @@ type logWriter struct {
 }
 
 func startLogWriter(host *Host) *logWriter {
-	first := host.history.first
+	first := host.incarnations.first
 	w := &logWriter{host: host, queue: make(chan logWrite, maxPendingWriteCount), stopped: make(chan struct{})}
 	w.counterValue.Store(first.Value)
 	w.durableCounter.Store(first)
@@ -106,7 +106,7 @@ func (h *Host) SyncWrites() error { return h.PrepareSync()() }
 
 // PrepareSync returns SyncWrites for only the writes that precede this call. That needs no sync if another has begun meanwhile.
 func (h *Host) PrepareSync() (syncWrites func() error) {
-	w, incarnation := h.logWriter, h.history.first.Incarnation
+	w, incarnation := h.logWriter, h.incarnations.first.Incarnation
 	w.incarnationMutex.Lock()
 	counter := &wire.WriteCounter{Incarnation: incarnation, Value: w.counterValue.Add(1)}
 	err := h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {

@@ -71,7 +71,7 @@ func TestSnapshotIsAcknowledgedAfterSync(t *testing.T) {
 		resume := c.stallDisk(3)
 		// The leader's own offer is lost, so the test makes one.
 		c.healNetwork()
-		require.NoError(t, leader.host.snapshotSender.sendSnapshot(context.Background(), leader, leader.leader, 4))
+		require.NoError(t, leader.host.raftSnapshotSender.sendSnapshot(context.Background(), leader, leader.leader, 4))
 		requireAcknowledgementAfterSync(t, c, 0, 3, resume)
 	})
 }

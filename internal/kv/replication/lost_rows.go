@@ -144,14 +144,14 @@ func writeLacksRows(batch *engine.Batch, rangeID uint64, lacksRows bool) error {
 // observeMemberRows records whether the sender of a response to the leader lacks rows, and sends them.
 func (r *Replica) observeMemberRows(response *wire.RaftMessage) {
 	if r.leader.getMember(response.FromReplicaId).lacksRows = response.LacksRows; response.LacksRows {
-		r.host.snapshotSender.startSnapshot(r, response.FromReplicaId)
+		r.host.raftSnapshotSender.startSnapshot(r, response.FromReplicaId)
 	}
 }
 
 // restoreRows installs a staged snapshot that Raft has ignored, because the log already reaches it.
 // The log stays, since the replica has acknowledged it, and the commands after the snapshot are applied.
 // If the snapshot is unsuitable, the next response asks the leader for another.
-func (s *snapshotReceiver) restoreRows(r *Replica, offer *wire.RaftSnapshotOffer) error {
+func (s *raftSnapshotReceiver) restoreRows(r *Replica, offer *wire.RaftSnapshotOffer) error {
 	message, appliedIndex := offer.Message, r.appliedIndex
 	if !r.LacksRows() || r.isShutDown || message.Range.Generation != r.GetDescriptor().Generation ||
 		message.Index < r.log.GetTruncatedIndex() || message.Index > appliedIndex {

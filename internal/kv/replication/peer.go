@@ -64,7 +64,7 @@ func (h *Host) getPeer(nodeID uint64) *peer {
 	h.peerMutex.Lock()
 	defer h.peerMutex.Unlock()
 	if h.peers[nodeID] == nil {
-		p = &peer{nodeID: nodeID, link: liveness.NewLink(h.history.first.Incarnation), replicas: map[*Replica]struct{}{}}
+		p = &peer{nodeID: nodeID, link: liveness.NewLink(h.incarnations.first.Incarnation), replicas: map[*Replica]struct{}{}}
 		p.state.Store(&liveness.State{})
 		h.peers[nodeID] = p
 	}
@@ -131,7 +131,7 @@ func (p *peer) publishState(now time.Duration, mustWake bool) {
 	if state != *previous {
 		p.state.Store(new(state))
 	}
-	if mustWake || state.Epoch != previous.Epoch || state.Grant.Epoch != previous.Grant.Epoch {
+	if mustWake || state.IssuedGrantID != previous.IssuedGrantID || state.Grant.ID != previous.Grant.ID {
 		for replica := range p.replicas {
 			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
 		}
@@ -244,7 +244,7 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 	}
 	p.link.FillHeartbeat(heartbeat, now)
 	if !h.isRunning() {
-		heartbeat.SupportEpoch = 0 // Stopped replicas must not count toward a live quorum.
+		heartbeat.LivenessGrantId = 0 // Stopped replicas must not count toward a live quorum.
 	}
 	if h.config.Client.Send(address, methodHeartbeat, heartbeat) {
 		p.nextHeartbeatTime = now + liveness.HeartbeatInterval - liveness.TickInterval/2

@@ -73,7 +73,7 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 			if !message.Reject && message.Index > r.log.GetLastIndex() {
 				return nil
 			}
-			r.lease.observeSupport(message)
+			r.lease.observePromise(message)
 			r.observeMemberRows(message)
 			r.recordAcknowledgement(message)
 			// Index 0 answers a message of an earlier term. Raft would take it for an empty log, and insist on a snapshot.

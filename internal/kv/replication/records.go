@@ -163,7 +163,7 @@ func (h *Host) loadReplica(rangeID uint64, stored *storedReplica, log *raftlog.L
 		if stored.isInstalling {
 			installed = stored.descriptor
 		}
-		if err := h.snapshotReceiver.drainStagedRows(rangeID, installed); err != nil {
+		if err := h.raftSnapshotReceiver.drainStagedRows(rangeID, installed); err != nil {
 			return err
 		}
 	}

@@ -236,7 +236,7 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 		case raftpb.MsgStorageApply:
 			err = r.applyEntries(message)
 		case raftpb.MsgSnap:
-			r.host.snapshotSender.startSnapshot(r, message.GetTo())
+			r.host.raftSnapshotSender.startSnapshot(r, message.GetTo())
 		default:
 			if r.leader != nil && r.leader.withholdCommitIndex(message, r.lease.getLeadership().isReady) {
 				continue
@@ -264,7 +264,7 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 		r.hardState.Term, r.hardState.Vote, r.hardState.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
 	}
 	if message.Snapshot != nil {
-		if err := r.host.snapshotReceiver.installSnapshot(r, offer); err != nil {
+		if err := r.host.raftSnapshotReceiver.installSnapshot(r, offer); err != nil {
 			return fmt.Errorf("install snapshot: %w", err)
 		}
 	}

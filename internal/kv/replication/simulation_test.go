@@ -220,14 +220,14 @@ func (s *simulation) checkHistory(group uint64) {
 		observedValues[operation.Output] = true
 	}
 	endTime := s.logicalTime.Add(2)
-	history := []porcupine.Operation{{Input: registerCall{group: group}, Output: finalValue, Call: endTime - 1, Return: endTime}}
+	incarnations := []porcupine.Operation{{Input: registerCall{group: group}, Output: finalValue, Call: endTime - 1, Return: endTime}}
 	for _, operation := range s.history {
 		// An unknown swap whose value nobody saw can be placed last, so it is left out.
 		if call := operation.Input.(registerCall); call.group == group && (operation.Output != nil || observedValues[call.value]) {
-			history = append(history, operation)
+			incarnations = append(incarnations, operation)
 		}
 	}
-	require.True(s.t, porcupine.CheckOperations(registerModel, history), "history of group %d is not linearizable", group)
+	require.True(s.t, porcupine.CheckOperations(registerModel, incarnations), "history of group %d is not linearizable", group)
 }
 
 func TestRandomFaults(t *testing.T) {

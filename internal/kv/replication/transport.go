@@ -196,7 +196,7 @@ func (r *Replica) convertToWire(message *raftpb.Message) *wire.RaftMessage {
 			converted.Handover = r.buildHandover(true)
 		}
 	} else if promise := r.follower.promise; promise.leaderID == converted.ToReplicaId && promise.term == converted.Term {
-		converted.SupportEpoch = promise.epoch
+		converted.LivenessGrantId = promise.grantID
 	}
 	return converted
 }

@@ -42,7 +42,7 @@ func TestInvalidMessagesAreIgnored(t *testing.T) {
 		synctest.Wait()
 		assert.Equal(t, uint64(initialIndex+2), follower.log.GetLastIndex(), "the unedited message is valid")
 
-		_, _, err := follower.host.snapshotReceiver.handleSnapshotOffer(t.Context(), &wire.RaftSnapshotOffer{}, nil)
+		_, _, err := follower.host.raftSnapshotReceiver.handleSnapshotOffer(t.Context(), &wire.RaftSnapshotOffer{}, nil)
 		assert.ErrorContains(t, err, "range_id")
 	})
 }

@@ -11,7 +11,7 @@
 //   - Outcomes (storage.TableRecord), by anchor group and request ID. They make
 //     retries exactly-once, and an ABORTED one fences a request for good. An outcome
 //     is deleted only below the range's floor, which refuses the request instead.
-//   - Its earlier proposers (storage.TableProposer), for good. See history.go.
+//   - Its earlier proposers (storage.TableProposer), for good. See proposer_table.go.
 //   - Locks (storage.TableLock): the prepared operations of transactions whose
 //     anchor is elsewhere.
 //   - Continuations, which are locks of committed transactions that write more

@@ -55,9 +55,9 @@ type Machine struct {
 	locks         map[uint64][]*Lock
 	commitRecords map[wire.RequestKey]*wire.LockRow
 	// delegations mirrors them too, by group.
-	delegations map[uint64]*wire.LockRow
-	watches     watchSet
-	history     history
+	delegations   map[uint64]*wire.LockRow
+	watches       watchSet
+	proposerTable proposerTable
 	// cache and outcomes only spare engine lookups.
 	cache    atomic.Pointer[mvcc.Cache]
 	outcomes outcomeFilter
@@ -80,7 +80,7 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 	if err := cmp.Or(m.state.UnmarshalVT(encodedState), wire.CheckKnown(m.state)); err != nil {
 		return fmt.Errorf("decode the state of range %016x: %w", descriptor.RangeId, err)
 	}
-	m.history.load(m.state)
+	m.proposerTable.load(m.state)
 	m.dropForeignUsage()
 	m.cache.Store(&mvcc.Cache{})
 	// GarbageTimestamp bounds the IDs of the stored outcomes, until a collection has passed it with Floor.
@@ -119,7 +119,7 @@ func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, e
 	evaluation := &evaluation{Machine: m, batch: batch, group: command.Group}
 	evaluation.writer = mvcc.NewWriter(batch, m.GetCache(), m.references, evaluation, m.state.Timestamp)
 	evaluation.writer.CostLimit, evaluation.writer.TimestampOffset = int64(command.CostLimit), m.state.TimestampOffset
-	for _, evicted := range m.history.countCommand(m.state, command.ProposerId) {
+	for _, evicted := range m.proposerTable.countCommand(m.state, command.ProposerId) {
 		evaluation.writer.SetEngineRow(encodeProposerKey(descriptor.FirstGroup, evicted.Id), evicted)
 	}
 	result := evaluation.evaluateCommand(command)

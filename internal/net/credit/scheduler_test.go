@@ -24,14 +24,14 @@ type node struct {
 	lastSequence   uint64
 	transfers      []ID
 	receivedBytes  int64
-	// Senders in isSilent never send their bytes.
-	isSilent         map[uint64]bool
+	// Senders in isUnresponsive never send their bytes.
+	isUnresponsive   map[uint64]bool
 	storedCounts     map[uint64]int
 	maxUnstoredBytes int64
 }
 
 func newNode(bytesPerSecond int64) *node {
-	return &node{Scheduler: NewScheduler(), now: time.Unix(1, 0), bytesPerSecond: bytesPerSecond, isSilent: map[uint64]bool{}, storedCounts: map[uint64]int{}}
+	return &node{Scheduler: NewScheduler(), now: time.Unix(1, 0), bytesPerSecond: bytesPerSecond, isUnresponsive: map[uint64]bool{}, storedCounts: map[uint64]int{}}
 }
 
 func (n *node) addRequests(senderID uint64, class Class, requestCount int) {
@@ -43,7 +43,7 @@ func (n *node) addRequests(senderID uint64, class Class, requestCount int) {
 
 func (n *node) startTransfers() {
 	for _, id := range n.GrantCredits(n.now) {
-		if !n.isSilent[id.SenderID] {
+		if !n.isUnresponsive[id.SenderID] {
 			n.transfers = append(n.transfers, id)
 		}
 	}
@@ -144,9 +144,9 @@ func TestBackgroundYieldsButNeverStops(t *testing.T) {
 	}
 }
 
-func TestSilentSenderDelaysOthersForOneLifetime(t *testing.T) {
+func TestUnresponsiveSenderDelaysOthersForOneLifetime(t *testing.T) {
 	n := newNode(100 << 20)
-	n.isSilent[1] = true
+	n.isUnresponsive[1] = true
 	n.addRequests(1, Foreground, 48)
 	n.advanceTime(tickInterval)
 	n.addRequests(2, Foreground, 48)

@@ -26,6 +26,6 @@ func (r *Receiver) WriteMetrics(w metrics.Writer) {
 	w.WriteGauge("credit_expired_bytes", "Bytes that have not arrived within the lifetime of their credit.", float64(writes.ExpiredBytes))
 	pressure := r.GetPressure()
 	for _, resource := range []wire.Pressure_Resource{wire.Pressure_PROCESSOR, wire.Pressure_DISK, wire.Pressure_NETWORK} {
-		w.WriteCondition("saturated", "Whether work queues for the resource.", pressure.GetResource() == resource, "resource", strings.ToLower(resource.String()))
+		w.WriteBool("saturated", "Whether work queues for the resource.", pressure.GetResource() == resource, "resource", strings.ToLower(resource.String()))
 	}
 }

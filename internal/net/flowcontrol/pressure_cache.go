@@ -16,8 +16,8 @@ const (
 	stallLifetime = 2 * time.Second
 	// minProbeInterval applies to a node that is not known to be saturated.
 	minProbeInterval = 200 * time.Millisecond
-	// minSurveyInterval is about the time in which a node becomes saturated and gossip spreads its pressure.
-	minSurveyInterval = 2 * time.Second
+	// minRefreshInterval is about the time in which a node becomes saturated and gossip spreads its pressure.
+	minRefreshInterval = 2 * time.Second
 	// widespreadDivisor is the inverse of the largest share of saturated nodes whose load the others can take.
 	widespreadDivisor = 4
 	// widespreadLifetime is how long a saturation counts toward that share unless a response refutes it.
@@ -29,8 +29,8 @@ const (
 type PressureCache struct {
 	mutex   sync.Mutex
 	reports map[string]pressureReport
-	// surveyTime is when BeginSurvey last returned true.
-	surveyTime time.Time
+	// refreshTime is when BeginRefresh last returned true.
+	refreshTime time.Time
 }
 
 type pressureReport struct {
@@ -71,17 +71,17 @@ func (c *PressureCache) IsSaturationWidespread() bool {
 	return saturatedCount > max(1, len(c.reports)/widespreadDivisor)
 }
 
-// BeginSurvey reports whether the caller should fetch the pressure of many nodes, because a widespread saturation may be unknown.
-func (c *PressureCache) BeginSurvey() bool {
+// BeginRefresh reports whether the caller should fetch the pressure of many nodes, because a widespread saturation may be unknown.
+func (c *PressureCache) BeginRefresh() bool {
 	if c.IsSaturationWidespread() {
 		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if time.Since(c.surveyTime) < minSurveyInterval {
+	if time.Since(c.refreshTime) < minRefreshInterval {
 		return false
 	}
-	c.surveyTime = time.Now()
+	c.refreshTime = time.Now()
 	return true
 }
 

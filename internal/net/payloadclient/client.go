@@ -17,19 +17,19 @@ import (
 
 // The methods of package payloadserver.
 var (
-	MethodStore   = rpc.Method{ID: 32, Name: "StorePayload", Class: rpc.ClassBulk, IsTransfer: true, MinimumRole: certificate.RoleWorker}
-	MethodFetch   = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk}
-	MethodSurvey  = rpc.Method{ID: 34, Name: "SurveyPayloads", Class: rpc.ClassRequest}
-	MethodCatchUp = rpc.Method{ID: 35, Name: "CatchUpPayloads", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+	MethodStore     = rpc.Method{ID: 32, Name: "StorePayload", Class: rpc.ClassBulk, IsTransfer: true, MinimumRole: certificate.RoleWorker}
+	MethodFetch     = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk}
+	MethodInventory = rpc.Method{ID: 34, Name: "QueryPayloadInventory", Class: rpc.ClassRequest}
+	MethodCatchUp   = rpc.Method{ID: 35, Name: "CatchUpPayloads", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 )
 
-// MaxSurveyCount limits the parts of one wire.SurveyPayloadsRequest.
-const MaxSurveyCount = 1024
+// MaxInventoryCount limits the parts of one wire.PayloadInventoryRequest.
+const MaxInventoryCount = 1024
 
-// Survey asks the node at address which of request.Parts it stores intact.
-func Survey(ctx context.Context, client *rpc.Client, address string, request *wire.SurveyPayloadsRequest) (*wire.SurveyPayloadsResponse, error) {
-	response := &wire.SurveyPayloadsResponse{}
-	if _, err := client.Call(ctx, address, MethodSurvey, request, response, nil); err != nil {
+// QueryInventory asks the node at address which of request.Parts it stores intact.
+func QueryInventory(ctx context.Context, client *rpc.Client, address string, request *wire.PayloadInventoryRequest) (*wire.PayloadInventoryResponse, error) {
+	response := &wire.PayloadInventoryResponse{}
+	if _, err := client.Call(ctx, address, MethodInventory, request, response, nil); err != nil {
 		return nil, err
 	}
 	if len(response.IsStored) != len(request.Parts) {

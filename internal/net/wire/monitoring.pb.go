@@ -21,28 +21,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ConditionRequest asks a node for what it knows only about itself.
-type ConditionRequest struct {
+// NodeHealthRequest asks a node for what it knows only about itself.
+type NodeHealthRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	IncludesRangeSizes bool                   `protobuf:"varint,1,opt,name=includes_range_sizes,json=includesRangeSizes,proto3" json:"includes_range_sizes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
-func (x *ConditionRequest) Reset() {
-	*x = ConditionRequest{}
+func (x *NodeHealthRequest) Reset() {
+	*x = NodeHealthRequest{}
 	mi := &file_internal_net_wire_monitoring_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ConditionRequest) String() string {
+func (x *NodeHealthRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ConditionRequest) ProtoMessage() {}
+func (*NodeHealthRequest) ProtoMessage() {}
 
-func (x *ConditionRequest) ProtoReflect() protoreflect.Message {
+func (x *NodeHealthRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_net_wire_monitoring_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -54,12 +54,12 @@ func (x *ConditionRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ConditionRequest.ProtoReflect.Descriptor instead.
-func (*ConditionRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use NodeHealthRequest.ProtoReflect.Descriptor instead.
+func (*NodeHealthRequest) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ConditionRequest) GetIncludesRangeSizes() bool {
+func (x *NodeHealthRequest) GetIncludesRangeSizes() bool {
 	if x != nil {
 		return x.IncludesRangeSizes
 	}
@@ -120,7 +120,7 @@ func (x *ScrubProgress) GetBytesPerSecond() float64 {
 	return 0
 }
 
-type ConditionResponse struct {
+type NodeHealthResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// sees_majority is false on a node that reaches at most half of the nodes that have not left.
 	SeesMajority bool `protobuf:"varint,1,opt,name=sees_majority,json=seesMajority,proto3" json:"sees_majority,omitempty"`
@@ -175,20 +175,20 @@ type ConditionResponse struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *ConditionResponse) Reset() {
-	*x = ConditionResponse{}
+func (x *NodeHealthResponse) Reset() {
+	*x = NodeHealthResponse{}
 	mi := &file_internal_net_wire_monitoring_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ConditionResponse) String() string {
+func (x *NodeHealthResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ConditionResponse) ProtoMessage() {}
+func (*NodeHealthResponse) ProtoMessage() {}
 
-func (x *ConditionResponse) ProtoReflect() protoreflect.Message {
+func (x *NodeHealthResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_net_wire_monitoring_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -200,194 +200,194 @@ func (x *ConditionResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ConditionResponse.ProtoReflect.Descriptor instead.
-func (*ConditionResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use NodeHealthResponse.ProtoReflect.Descriptor instead.
+func (*NodeHealthResponse) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_monitoring_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ConditionResponse) GetSeesMajority() bool {
+func (x *NodeHealthResponse) GetSeesMajority() bool {
 	if x != nil {
 		return x.SeesMajority
 	}
 	return false
 }
 
-func (x *ConditionResponse) GetClockOffsetNanoseconds() int64 {
+func (x *NodeHealthResponse) GetClockOffsetNanoseconds() int64 {
 	if x != nil {
 		return x.ClockOffsetNanoseconds
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetSyncLatencyNanoseconds() int64 {
+func (x *NodeHealthResponse) GetSyncLatencyNanoseconds() int64 {
 	if x != nil {
 		return x.SyncLatencyNanoseconds
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetIsClockSkewed() bool {
+func (x *NodeHealthResponse) GetIsClockSkewed() bool {
 	if x != nil {
 		return x.IsClockSkewed
 	}
 	return false
 }
 
-func (x *ConditionResponse) GetIsDiskSlow() bool {
+func (x *NodeHealthResponse) GetIsDiskSlow() bool {
 	if x != nil {
 		return x.IsDiskSlow
 	}
 	return false
 }
 
-func (x *ConditionResponse) GetChecksumFailureCount() uint64 {
+func (x *NodeHealthResponse) GetChecksumFailureCount() uint64 {
 	if x != nil {
 		return x.ChecksumFailureCount
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetPayloadRepairCount() uint64 {
+func (x *NodeHealthResponse) GetPayloadRepairCount() uint64 {
 	if x != nil {
 		return x.PayloadRepairCount
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetSessionCount() int64 {
+func (x *NodeHealthResponse) GetSessionCount() int64 {
 	if x != nil && x.SessionCount != nil {
 		return *x.SessionCount
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetRangeSizeBytes() map[uint64]int64 {
+func (x *NodeHealthResponse) GetRangeSizeBytes() map[uint64]int64 {
 	if x != nil {
 		return x.RangeSizeBytes
 	}
 	return nil
 }
 
-func (x *ConditionResponse) GetVersion() string {
+func (x *NodeHealthResponse) GetVersion() string {
 	if x != nil {
 		return x.Version
 	}
 	return ""
 }
 
-func (x *ConditionResponse) GetRepairDelayNanoseconds() int64 {
+func (x *NodeHealthResponse) GetRepairDelayNanoseconds() int64 {
 	if x != nil {
 		return x.RepairDelayNanoseconds
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetIncompleteReplicaCount() uint32 {
+func (x *NodeHealthResponse) GetIncompleteReplicaCount() uint32 {
 	if x != nil {
 		return x.IncompleteReplicaCount
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetBacklogs() map[uint64]*PayloadBacklog {
+func (x *NodeHealthResponse) GetBacklogs() map[uint64]*PayloadBacklog {
 	if x != nil {
 		return x.Backlogs
 	}
 	return nil
 }
 
-func (x *ConditionResponse) GetNodeId() uint64 {
+func (x *NodeHealthResponse) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetIsWaitingForPeers() bool {
+func (x *NodeHealthResponse) GetIsWaitingForPeers() bool {
 	if x != nil {
 		return x.IsWaitingForPeers
 	}
 	return false
 }
 
-func (x *ConditionResponse) GetDisconnectedNodeIds() []uint64 {
+func (x *NodeHealthResponse) GetDisconnectedNodeIds() []uint64 {
 	if x != nil {
 		return x.DisconnectedNodeIds
 	}
 	return nil
 }
 
-func (x *ConditionResponse) GetRelayedPeerCount() uint32 {
+func (x *NodeHealthResponse) GetRelayedPeerCount() uint32 {
 	if x != nil {
 		return x.RelayedPeerCount
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetIsDriveStalled() bool {
+func (x *NodeHealthResponse) GetIsDriveStalled() bool {
 	if x != nil {
 		return x.IsDriveStalled
 	}
 	return false
 }
 
-func (x *ConditionResponse) GetHasRefusedWrite() bool {
+func (x *NodeHealthResponse) GetHasRefusedWrite() bool {
 	if x != nil {
 		return x.HasRefusedWrite
 	}
 	return false
 }
 
-func (x *ConditionResponse) GetHasDamagedChunks() bool {
+func (x *NodeHealthResponse) GetHasDamagedChunks() bool {
 	if x != nil {
 		return x.HasDamagedChunks
 	}
 	return false
 }
 
-func (x *ConditionResponse) GetRangeIdsWithoutSpace() []uint64 {
+func (x *NodeHealthResponse) GetRangeIdsWithoutSpace() []uint64 {
 	if x != nil {
 		return x.RangeIdsWithoutSpace
 	}
 	return nil
 }
 
-func (x *ConditionResponse) GetHasDivergedStore() bool {
+func (x *NodeHealthResponse) GetHasDivergedStore() bool {
 	if x != nil {
 		return x.HasDivergedStore
 	}
 	return false
 }
 
-func (x *ConditionResponse) GetBackfillBytesPerSecond() int64 {
+func (x *NodeHealthResponse) GetBackfillBytesPerSecond() int64 {
 	if x != nil {
 		return x.BackfillBytesPerSecond
 	}
 	return 0
 }
 
-func (x *ConditionResponse) GetScrub() *ScrubProgress {
+func (x *NodeHealthResponse) GetScrub() *ScrubProgress {
 	if x != nil {
 		return x.Scrub
 	}
 	return nil
 }
 
-func (x *ConditionResponse) GetSnapshotCatalog() *SnapshotCatalog {
+func (x *NodeHealthResponse) GetSnapshotCatalog() *SnapshotCatalog {
 	if x != nil {
 		return x.SnapshotCatalog
 	}
 	return nil
 }
 
-func (x *ConditionResponse) GetUsage() *UsageSummary {
+func (x *NodeHealthResponse) GetUsage() *UsageSummary {
 	if x != nil {
 		return x.Usage
 	}
 	return nil
 }
 
-func (x *ConditionResponse) GetStalledClients() []string {
+func (x *NodeHealthResponse) GetStalledClients() []string {
 	if x != nil {
 		return x.StalledClients
 	}
@@ -736,13 +736,13 @@ var File_internal_net_wire_monitoring_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a&internal/net/wire/named_snapshot.proto\x1a\x1finternal/net/wire/payload.proto\x1a\x1dinternal/net/wire/usage.proto\"D\n" +
-	"\x10ConditionRequest\x120\n" +
+	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a&internal/net/wire/named_snapshot.proto\x1a\x1finternal/net/wire/payload.proto\x1a\x1dinternal/net/wire/usage.proto\"E\n" +
+	"\x11NodeHealthRequest\x120\n" +
 	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"b\n" +
 	"\rScrubProgress\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\"\x98\f\n" +
-	"\x11ConditionResponse\x12#\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\"\x9b\f\n" +
+	"\x12NodeHealthResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
 	"\x18sync_latency_nanoseconds\x18\x03 \x01(\x03R\x16syncLatencyNanoseconds\x12&\n" +
@@ -751,13 +751,13 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"isDiskSlow\x124\n" +
 	"\x16checksum_failure_count\x18\x06 \x01(\x04R\x14checksumFailureCount\x120\n" +
 	"\x14payload_repair_count\x18\a \x01(\x04R\x12payloadRepairCount\x12(\n" +
-	"\rsession_count\x18\b \x01(\x03H\x00R\fsessionCount\x88\x01\x01\x12\\\n" +
-	"\x10range_size_bytes\x18\t \x03(\v22.nereid.wire.ConditionResponse.RangeSizeBytesEntryR\x0erangeSizeBytes\x12\x18\n" +
+	"\rsession_count\x18\b \x01(\x03H\x00R\fsessionCount\x88\x01\x01\x12]\n" +
+	"\x10range_size_bytes\x18\t \x03(\v23.nereid.wire.NodeHealthResponse.RangeSizeBytesEntryR\x0erangeSizeBytes\x12\x18\n" +
 	"\aversion\x18\n" +
 	" \x01(\tR\aversion\x128\n" +
 	"\x18repair_delay_nanoseconds\x18\x14 \x01(\x03R\x16repairDelayNanoseconds\x128\n" +
-	"\x18incomplete_replica_count\x18\x19 \x01(\rR\x16incompleteReplicaCount\x12H\n" +
-	"\bbacklogs\x18\x1a \x03(\v2,.nereid.wire.ConditionResponse.BacklogsEntryR\bbacklogs\x12\x17\n" +
+	"\x18incomplete_replica_count\x18\x19 \x01(\rR\x16incompleteReplicaCount\x12I\n" +
+	"\bbacklogs\x18\x1a \x03(\v2-.nereid.wire.NodeHealthResponse.BacklogsEntryR\bbacklogs\x12\x17\n" +
 	"\anode_id\x18( \x01(\x06R\x06nodeId\x12/\n" +
 	"\x14is_waiting_for_peers\x18) \x01(\bR\x11isWaitingForPeers\x122\n" +
 	"\x15disconnected_node_ids\x18* \x03(\x06R\x13disconnectedNodeIds\x12,\n" +
@@ -823,13 +823,13 @@ func file_internal_net_wire_monitoring_proto_rawDescGZIP() []byte {
 
 var file_internal_net_wire_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_monitoring_proto_goTypes = []any{
-	(*ConditionRequest)(nil),           // 0: nereid.wire.ConditionRequest
+	(*NodeHealthRequest)(nil),          // 0: nereid.wire.NodeHealthRequest
 	(*ScrubProgress)(nil),              // 1: nereid.wire.ScrubProgress
-	(*ConditionResponse)(nil),          // 2: nereid.wire.ConditionResponse
+	(*NodeHealthResponse)(nil),         // 2: nereid.wire.NodeHealthResponse
 	(*ActivityRequest)(nil),            // 3: nereid.wire.ActivityRequest
 	(*ActivityResponse)(nil),           // 4: nereid.wire.ActivityResponse
-	nil,                                // 5: nereid.wire.ConditionResponse.RangeSizeBytesEntry
-	nil,                                // 6: nereid.wire.ConditionResponse.BacklogsEntry
+	nil,                                // 5: nereid.wire.NodeHealthResponse.RangeSizeBytesEntry
+	nil,                                // 6: nereid.wire.NodeHealthResponse.BacklogsEntry
 	(*ActivityResponse_Operation)(nil), // 7: nereid.wire.ActivityResponse.Operation
 	(*ActivityResponse_Range)(nil),     // 8: nereid.wire.ActivityResponse.Range
 	(*ActivityResponse_Client)(nil),    // 9: nereid.wire.ActivityResponse.Client
@@ -838,15 +838,15 @@ var file_internal_net_wire_monitoring_proto_goTypes = []any{
 	(*PayloadBacklog)(nil),             // 12: nereid.wire.PayloadBacklog
 }
 var file_internal_net_wire_monitoring_proto_depIdxs = []int32{
-	5,  // 0: nereid.wire.ConditionResponse.range_size_bytes:type_name -> nereid.wire.ConditionResponse.RangeSizeBytesEntry
-	6,  // 1: nereid.wire.ConditionResponse.backlogs:type_name -> nereid.wire.ConditionResponse.BacklogsEntry
-	1,  // 2: nereid.wire.ConditionResponse.scrub:type_name -> nereid.wire.ScrubProgress
-	10, // 3: nereid.wire.ConditionResponse.snapshot_catalog:type_name -> nereid.wire.SnapshotCatalog
-	11, // 4: nereid.wire.ConditionResponse.usage:type_name -> nereid.wire.UsageSummary
+	5,  // 0: nereid.wire.NodeHealthResponse.range_size_bytes:type_name -> nereid.wire.NodeHealthResponse.RangeSizeBytesEntry
+	6,  // 1: nereid.wire.NodeHealthResponse.backlogs:type_name -> nereid.wire.NodeHealthResponse.BacklogsEntry
+	1,  // 2: nereid.wire.NodeHealthResponse.scrub:type_name -> nereid.wire.ScrubProgress
+	10, // 3: nereid.wire.NodeHealthResponse.snapshot_catalog:type_name -> nereid.wire.SnapshotCatalog
+	11, // 4: nereid.wire.NodeHealthResponse.usage:type_name -> nereid.wire.UsageSummary
 	7,  // 5: nereid.wire.ActivityResponse.operations:type_name -> nereid.wire.ActivityResponse.Operation
 	8,  // 6: nereid.wire.ActivityResponse.ranges:type_name -> nereid.wire.ActivityResponse.Range
 	9,  // 7: nereid.wire.ActivityResponse.clients:type_name -> nereid.wire.ActivityResponse.Client
-	12, // 8: nereid.wire.ConditionResponse.BacklogsEntry.value:type_name -> nereid.wire.PayloadBacklog
+	12, // 8: nereid.wire.NodeHealthResponse.BacklogsEntry.value:type_name -> nereid.wire.PayloadBacklog
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name

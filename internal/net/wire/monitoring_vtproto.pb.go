@@ -21,11 +21,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *ConditionRequest) CloneVT() *ConditionRequest {
+func (m *NodeHealthRequest) CloneVT() *NodeHealthRequest {
 	if m == nil {
-		return (*ConditionRequest)(nil)
+		return (*NodeHealthRequest)(nil)
 	}
-	r := new(ConditionRequest)
+	r := new(NodeHealthRequest)
 	r.IncludesRangeSizes = m.IncludesRangeSizes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -34,7 +34,7 @@ func (m *ConditionRequest) CloneVT() *ConditionRequest {
 	return r
 }
 
-func (m *ConditionRequest) CloneMessageVT() proto.Message {
+func (m *NodeHealthRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -56,11 +56,11 @@ func (m *ScrubProgress) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ConditionResponse) CloneVT() *ConditionResponse {
+func (m *NodeHealthResponse) CloneVT() *NodeHealthResponse {
 	if m == nil {
-		return (*ConditionResponse)(nil)
+		return (*NodeHealthResponse)(nil)
 	}
-	r := new(ConditionResponse)
+	r := new(NodeHealthResponse)
 	r.SeesMajority = m.SeesMajority
 	r.ClockOffsetNanoseconds = m.ClockOffsetNanoseconds
 	r.SyncLatencyNanoseconds = m.SyncLatencyNanoseconds
@@ -122,7 +122,7 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	return r
 }
 
-func (m *ConditionResponse) CloneMessageVT() proto.Message {
+func (m *NodeHealthResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -247,7 +247,7 @@ func (m *ActivityResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ConditionRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *NodeHealthRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -260,12 +260,12 @@ func (m *ConditionRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ConditionRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *NodeHealthRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ConditionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *NodeHealthRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -334,7 +334,7 @@ func (m *ScrubProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ConditionResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *NodeHealthResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -347,12 +347,12 @@ func (m *ConditionResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ConditionResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *NodeHealthResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *NodeHealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -938,7 +938,7 @@ func (m *ActivityResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ConditionRequest) SizeVT() (n int) {
+func (m *NodeHealthRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -967,7 +967,7 @@ func (m *ScrubProgress) SizeVT() (n int) {
 	return n
 }
 
-func (m *ConditionResponse) SizeVT() (n int) {
+func (m *NodeHealthResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1203,7 +1203,7 @@ func (m *ActivityResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *ConditionRequest) UnmarshalVT(dAtA []byte) error {
+func (m *NodeHealthRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1226,10 +1226,10 @@ func (m *ConditionRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ConditionRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: NodeHealthRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ConditionRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: NodeHealthRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1355,7 +1355,7 @@ func (m *ScrubProgress) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
+func (m *NodeHealthResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1378,10 +1378,10 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ConditionResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: NodeHealthResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ConditionResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: NodeHealthResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -505,11 +505,11 @@ func (x *ClusterStatusRequest) GetOmitsRoutes() bool {
 
 // ClusterStatusResponse is the content of one node's directory.
 type ClusterStatusResponse struct {
-	state     protoimpl.MessageState          `protogen:"open.v1"`
-	ClusterId uint64                          `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Members   []*ClusterStatusResponse_Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	Routes    []*Route                        `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
-	Space     *SpaceResponse                  `protobuf:"bytes,4,opt,name=space,proto3" json:"space,omitempty"`
+	state     protoimpl.MessageState        `protogen:"open.v1"`
+	ClusterId uint64                        `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Nodes     []*ClusterStatusResponse_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Routes    []*Route                      `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	Space     *SpaceResponse                `protobuf:"bytes,4,opt,name=space,proto3" json:"space,omitempty"`
 	// has_range_without_majority does not depend on omits_routes.
 	HasRangeWithoutMajority bool `protobuf:"varint,5,opt,name=has_range_without_majority,json=hasRangeWithoutMajority,proto3" json:"has_range_without_majority,omitempty"`
 	unknownFields           protoimpl.UnknownFields
@@ -553,9 +553,9 @@ func (x *ClusterStatusResponse) GetClusterId() uint64 {
 	return 0
 }
 
-func (x *ClusterStatusResponse) GetMembers() []*ClusterStatusResponse_Member {
+func (x *ClusterStatusResponse) GetNodes() []*ClusterStatusResponse_Node {
 	if x != nil {
-		return x.Members
+		return x.Nodes
 	}
 	return nil
 }
@@ -581,7 +581,7 @@ func (x *ClusterStatusResponse) GetHasRangeWithoutMajority() bool {
 	return false
 }
 
-type ClusterStatusResponse_Member struct {
+type ClusterStatusResponse_Node struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *NodeRecord            `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// liveness is a directory.Liveness.
@@ -590,20 +590,20 @@ type ClusterStatusResponse_Member struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ClusterStatusResponse_Member) Reset() {
-	*x = ClusterStatusResponse_Member{}
+func (x *ClusterStatusResponse_Node) Reset() {
+	*x = ClusterStatusResponse_Node{}
 	mi := &file_internal_net_wire_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ClusterStatusResponse_Member) String() string {
+func (x *ClusterStatusResponse_Node) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ClusterStatusResponse_Member) ProtoMessage() {}
+func (*ClusterStatusResponse_Node) ProtoMessage() {}
 
-func (x *ClusterStatusResponse_Member) ProtoReflect() protoreflect.Message {
+func (x *ClusterStatusResponse_Node) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_net_wire_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -615,19 +615,19 @@ func (x *ClusterStatusResponse_Member) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ClusterStatusResponse_Member.ProtoReflect.Descriptor instead.
-func (*ClusterStatusResponse_Member) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClusterStatusResponse_Node.ProtoReflect.Descriptor instead.
+func (*ClusterStatusResponse_Node) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_node_proto_rawDescGZIP(), []int{7, 0}
 }
 
-func (x *ClusterStatusResponse_Member) GetRecord() *NodeRecord {
+func (x *ClusterStatusResponse_Node) GetRecord() *NodeRecord {
 	if x != nil {
 		return x.Record
 	}
 	return nil
 }
 
-func (x *ClusterStatusResponse_Member) GetLiveness() uint32 {
+func (x *ClusterStatusResponse_Node) GetLiveness() uint32 {
 	if x != nil {
 		return x.Liveness
 	}
@@ -680,15 +680,15 @@ const file_internal_net_wire_node_proto_rawDesc = "" +
 	"membership\x18\x01 \x01(\v2\x1e.nereid.wire.ClusterMembershipR\n" +
 	"membership\"9\n" +
 	"\x14ClusterStatusRequest\x12!\n" +
-	"\fomits_routes\x18\x01 \x01(\bR\vomitsRoutes\"\xed\x02\n" +
+	"\fomits_routes\x18\x01 \x01(\bR\vomitsRoutes\"\xe5\x02\n" +
 	"\x15ClusterStatusResponse\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12C\n" +
-	"\amembers\x18\x02 \x03(\v2).nereid.wire.ClusterStatusResponse.MemberR\amembers\x12*\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12=\n" +
+	"\x05nodes\x18\x02 \x03(\v2'.nereid.wire.ClusterStatusResponse.NodeR\x05nodes\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.nereid.wire.RouteR\x06routes\x120\n" +
 	"\x05space\x18\x04 \x01(\v2\x1a.nereid.wire.SpaceResponseR\x05space\x12;\n" +
-	"\x1ahas_range_without_majority\x18\x05 \x01(\bR\x17hasRangeWithoutMajority\x1aU\n" +
-	"\x06Member\x12/\n" +
+	"\x1ahas_range_without_majority\x18\x05 \x01(\bR\x17hasRangeWithoutMajority\x1aS\n" +
+	"\x04Node\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x06record\x12\x1a\n" +
 	"\bliveness\x18\x02 \x01(\rR\blivenessB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
@@ -706,22 +706,22 @@ func file_internal_net_wire_node_proto_rawDescGZIP() []byte {
 
 var file_internal_net_wire_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_node_proto_goTypes = []any{
-	(*NodeIdentity)(nil),                 // 0: nereid.wire.NodeIdentity
-	(*ClusterManifest)(nil),              // 1: nereid.wire.ClusterManifest
-	(*ClusterMembership)(nil),            // 2: nereid.wire.ClusterMembership
-	(*DescribeNodeRequest)(nil),          // 3: nereid.wire.DescribeNodeRequest
-	(*DescribeNodeResponse)(nil),         // 4: nereid.wire.DescribeNodeResponse
-	(*InstallClusterRequest)(nil),        // 5: nereid.wire.InstallClusterRequest
-	(*ClusterStatusRequest)(nil),         // 6: nereid.wire.ClusterStatusRequest
-	(*ClusterStatusResponse)(nil),        // 7: nereid.wire.ClusterStatusResponse
-	nil,                                  // 8: nereid.wire.ClusterMembership.CountersEntry
-	(*ClusterStatusResponse_Member)(nil), // 9: nereid.wire.ClusterStatusResponse.Member
-	(*Restore)(nil),                      // 10: nereid.wire.Restore
-	(*NodeRecord)(nil),                   // 11: nereid.wire.NodeRecord
-	(*RangeDescriptor)(nil),              // 12: nereid.wire.RangeDescriptor
-	(*Route)(nil),                        // 13: nereid.wire.Route
-	(*SpaceResponse)(nil),                // 14: nereid.wire.SpaceResponse
-	(*WriteCounter)(nil),                 // 15: nereid.wire.WriteCounter
+	(*NodeIdentity)(nil),               // 0: nereid.wire.NodeIdentity
+	(*ClusterManifest)(nil),            // 1: nereid.wire.ClusterManifest
+	(*ClusterMembership)(nil),          // 2: nereid.wire.ClusterMembership
+	(*DescribeNodeRequest)(nil),        // 3: nereid.wire.DescribeNodeRequest
+	(*DescribeNodeResponse)(nil),       // 4: nereid.wire.DescribeNodeResponse
+	(*InstallClusterRequest)(nil),      // 5: nereid.wire.InstallClusterRequest
+	(*ClusterStatusRequest)(nil),       // 6: nereid.wire.ClusterStatusRequest
+	(*ClusterStatusResponse)(nil),      // 7: nereid.wire.ClusterStatusResponse
+	nil,                                // 8: nereid.wire.ClusterMembership.CountersEntry
+	(*ClusterStatusResponse_Node)(nil), // 9: nereid.wire.ClusterStatusResponse.Node
+	(*Restore)(nil),                    // 10: nereid.wire.Restore
+	(*NodeRecord)(nil),                 // 11: nereid.wire.NodeRecord
+	(*RangeDescriptor)(nil),            // 12: nereid.wire.RangeDescriptor
+	(*Route)(nil),                      // 13: nereid.wire.Route
+	(*SpaceResponse)(nil),              // 14: nereid.wire.SpaceResponse
+	(*WriteCounter)(nil),               // 15: nereid.wire.WriteCounter
 }
 var file_internal_net_wire_node_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.NodeIdentity.manifest:type_name -> nereid.wire.ClusterManifest
@@ -734,11 +734,11 @@ var file_internal_net_wire_node_proto_depIdxs = []int32{
 	11, // 7: nereid.wire.DescribeNodeResponse.node:type_name -> nereid.wire.NodeRecord
 	2,  // 8: nereid.wire.DescribeNodeResponse.membership:type_name -> nereid.wire.ClusterMembership
 	2,  // 9: nereid.wire.InstallClusterRequest.membership:type_name -> nereid.wire.ClusterMembership
-	9,  // 10: nereid.wire.ClusterStatusResponse.members:type_name -> nereid.wire.ClusterStatusResponse.Member
+	9,  // 10: nereid.wire.ClusterStatusResponse.nodes:type_name -> nereid.wire.ClusterStatusResponse.Node
 	13, // 11: nereid.wire.ClusterStatusResponse.routes:type_name -> nereid.wire.Route
 	14, // 12: nereid.wire.ClusterStatusResponse.space:type_name -> nereid.wire.SpaceResponse
 	15, // 13: nereid.wire.ClusterMembership.CountersEntry.value:type_name -> nereid.wire.WriteCounter
-	11, // 14: nereid.wire.ClusterStatusResponse.Member.record:type_name -> nereid.wire.NodeRecord
+	11, // 14: nereid.wire.ClusterStatusResponse.Node.record:type_name -> nereid.wire.NodeRecord
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name

@@ -190,11 +190,11 @@ func (m *ClusterStatusRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ClusterStatusResponse_Member) CloneVT() *ClusterStatusResponse_Member {
+func (m *ClusterStatusResponse_Node) CloneVT() *ClusterStatusResponse_Node {
 	if m == nil {
-		return (*ClusterStatusResponse_Member)(nil)
+		return (*ClusterStatusResponse_Node)(nil)
 	}
-	r := new(ClusterStatusResponse_Member)
+	r := new(ClusterStatusResponse_Node)
 	r.Record = m.Record.CloneVT()
 	r.Liveness = m.Liveness
 	if len(m.unknownFields) > 0 {
@@ -204,7 +204,7 @@ func (m *ClusterStatusResponse_Member) CloneVT() *ClusterStatusResponse_Member {
 	return r
 }
 
-func (m *ClusterStatusResponse_Member) CloneMessageVT() proto.Message {
+func (m *ClusterStatusResponse_Node) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -216,12 +216,12 @@ func (m *ClusterStatusResponse) CloneVT() *ClusterStatusResponse {
 	r.ClusterId = m.ClusterId
 	r.Space = m.Space.CloneVT()
 	r.HasRangeWithoutMajority = m.HasRangeWithoutMajority
-	if rhs := m.Members; rhs != nil {
-		tmpContainer := make([]*ClusterStatusResponse_Member, len(rhs))
+	if rhs := m.Nodes; rhs != nil {
+		tmpContainer := make([]*ClusterStatusResponse_Node, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Members = tmpContainer
+		r.Nodes = tmpContainer
 	}
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
@@ -716,7 +716,7 @@ func (m *ClusterStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	return len(dAtA) - i, nil
 }
 
-func (m *ClusterStatusResponse_Member) MarshalVT() (dAtA []byte, err error) {
+func (m *ClusterStatusResponse_Node) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -729,12 +729,12 @@ func (m *ClusterStatusResponse_Member) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ClusterStatusResponse_Member) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ClusterStatusResponse_Node) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ClusterStatusResponse_Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ClusterStatusResponse_Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -826,9 +826,9 @@ func (m *ClusterStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 			dAtA[i] = 0x1a
 		}
 	}
-	if len(m.Members) > 0 {
-		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Members[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Nodes) > 0 {
+		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Nodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1023,7 +1023,7 @@ func (m *ClusterStatusRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *ClusterStatusResponse_Member) SizeVT() (n int) {
+func (m *ClusterStatusResponse_Node) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1049,8 +1049,8 @@ func (m *ClusterStatusResponse) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 9
 	}
-	if len(m.Members) > 0 {
-		for _, e := range m.Members {
+	if len(m.Nodes) > 0 {
+		for _, e := range m.Nodes {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2241,7 +2241,7 @@ func (m *ClusterStatusRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ClusterStatusResponse_Member) UnmarshalVT(dAtA []byte) error {
+func (m *ClusterStatusResponse_Node) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2264,10 +2264,10 @@ func (m *ClusterStatusResponse_Member) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ClusterStatusResponse_Member: wiretype end group for non-group")
+			return fmt.Errorf("proto: ClusterStatusResponse_Node: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ClusterStatusResponse_Member: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ClusterStatusResponse_Node: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2388,7 +2388,7 @@ func (m *ClusterStatusResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2415,8 +2415,8 @@ func (m *ClusterStatusResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Members = append(m.Members, &ClusterStatusResponse_Member{})
-			if err := m.Members[len(m.Members)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Nodes = append(m.Nodes, &ClusterStatusResponse_Node{})
+			if err := m.Nodes[len(m.Nodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -371,8 +371,8 @@ func (x *FetchPayloadRequest) GetLength() uint32 {
 	return 0
 }
 
-// SurveyPayloadsRequest asks which copies or fragments a node stores intact.
-type SurveyPayloadsRequest struct {
+// PayloadInventoryRequest asks which copies or fragments a node stores intact.
+type PayloadInventoryRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Parts  []*PayloadReference    `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
@@ -384,20 +384,20 @@ type SurveyPayloadsRequest struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *SurveyPayloadsRequest) Reset() {
-	*x = SurveyPayloadsRequest{}
+func (x *PayloadInventoryRequest) Reset() {
+	*x = PayloadInventoryRequest{}
 	mi := &file_internal_net_wire_payload_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SurveyPayloadsRequest) String() string {
+func (x *PayloadInventoryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SurveyPayloadsRequest) ProtoMessage() {}
+func (*PayloadInventoryRequest) ProtoMessage() {}
 
-func (x *SurveyPayloadsRequest) ProtoReflect() protoreflect.Message {
+func (x *PayloadInventoryRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_net_wire_payload_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -409,40 +409,40 @@ func (x *SurveyPayloadsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SurveyPayloadsRequest.ProtoReflect.Descriptor instead.
-func (*SurveyPayloadsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PayloadInventoryRequest.ProtoReflect.Descriptor instead.
+func (*PayloadInventoryRequest) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SurveyPayloadsRequest) GetNodeId() uint64 {
+func (x *PayloadInventoryRequest) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
 	}
 	return 0
 }
 
-func (x *SurveyPayloadsRequest) GetParts() []*PayloadReference {
+func (x *PayloadInventoryRequest) GetParts() []*PayloadReference {
 	if x != nil {
 		return x.Parts
 	}
 	return nil
 }
 
-func (x *SurveyPayloadsRequest) GetGroup() uint64 {
+func (x *PayloadInventoryRequest) GetGroup() uint64 {
 	if x != nil {
 		return x.Group
 	}
 	return 0
 }
 
-func (x *SurveyPayloadsRequest) GetOfferingNodeId() uint64 {
+func (x *PayloadInventoryRequest) GetOfferingNodeId() uint64 {
 	if x != nil {
 		return x.OfferingNodeId
 	}
 	return 0
 }
 
-type SurveyPayloadsResponse struct {
+type PayloadInventoryResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	IsStored []bool                 `protobuf:"varint,1,rep,packed,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
 	// is_stored includes whatever the node acknowledges under a generation below this one, even later.
@@ -455,20 +455,20 @@ type SurveyPayloadsResponse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SurveyPayloadsResponse) Reset() {
-	*x = SurveyPayloadsResponse{}
+func (x *PayloadInventoryResponse) Reset() {
+	*x = PayloadInventoryResponse{}
 	mi := &file_internal_net_wire_payload_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SurveyPayloadsResponse) String() string {
+func (x *PayloadInventoryResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SurveyPayloadsResponse) ProtoMessage() {}
+func (*PayloadInventoryResponse) ProtoMessage() {}
 
-func (x *SurveyPayloadsResponse) ProtoReflect() protoreflect.Message {
+func (x *PayloadInventoryResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_net_wire_payload_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -480,33 +480,33 @@ func (x *SurveyPayloadsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SurveyPayloadsResponse.ProtoReflect.Descriptor instead.
-func (*SurveyPayloadsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use PayloadInventoryResponse.ProtoReflect.Descriptor instead.
+func (*PayloadInventoryResponse) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *SurveyPayloadsResponse) GetIsStored() []bool {
+func (x *PayloadInventoryResponse) GetIsStored() []bool {
 	if x != nil {
 		return x.IsStored
 	}
 	return nil
 }
 
-func (x *SurveyPayloadsResponse) GetGeneration() uint64 {
+func (x *PayloadInventoryResponse) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
 }
 
-func (x *SurveyPayloadsResponse) GetHasKey() []bool {
+func (x *PayloadInventoryResponse) GetHasKey() []bool {
 	if x != nil {
 		return x.HasKey
 	}
 	return nil
 }
 
-func (x *SurveyPayloadsResponse) GetCommitIndex() uint64 {
+func (x *PayloadInventoryResponse) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
 	}
@@ -667,13 +667,13 @@ const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"\x13FetchPayloadRequest\x121\n" +
 	"\x04part\x18\x01 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\x04part\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\xa5\x01\n" +
-	"\x15SurveyPayloadsRequest\x12\x17\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\xa7\x01\n" +
+	"\x17PayloadInventoryRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x123\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1d.nereid.wire.PayloadReferenceR\x05parts\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x06R\x05group\x12(\n" +
-	"\x10offering_node_id\x18\x04 \x01(\x06R\x0eofferingNodeId\"\x91\x01\n" +
-	"\x16SurveyPayloadsResponse\x12\x1b\n" +
+	"\x10offering_node_id\x18\x04 \x01(\x06R\x0eofferingNodeId\"\x93\x01\n" +
+	"\x18PayloadInventoryResponse\x12\x1b\n" +
 	"\tis_stored\x18\x01 \x03(\bR\bisStored\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
@@ -709,8 +709,8 @@ var file_internal_net_wire_payload_proto_goTypes = []any{
 	(*StorePayloadRequest)(nil),      // 2: nereid.wire.StorePayloadRequest
 	(*StorePayloadResponse)(nil),     // 3: nereid.wire.StorePayloadResponse
 	(*FetchPayloadRequest)(nil),      // 4: nereid.wire.FetchPayloadRequest
-	(*SurveyPayloadsRequest)(nil),    // 5: nereid.wire.SurveyPayloadsRequest
-	(*SurveyPayloadsResponse)(nil),   // 6: nereid.wire.SurveyPayloadsResponse
+	(*PayloadInventoryRequest)(nil),  // 5: nereid.wire.PayloadInventoryRequest
+	(*PayloadInventoryResponse)(nil), // 6: nereid.wire.PayloadInventoryResponse
 	(*CatchUpPayloadsRequest)(nil),   // 7: nereid.wire.CatchUpPayloadsRequest
 	(*PayloadBacklog)(nil),           // 8: nereid.wire.PayloadBacklog
 	(*PayloadReference)(nil),         // 9: nereid.wire.PayloadReference
@@ -727,7 +727,7 @@ var file_internal_net_wire_payload_proto_depIdxs = []int32{
 	11, // 4: nereid.wire.StorePayloadResponse.route:type_name -> nereid.wire.Route
 	12, // 5: nereid.wire.StorePayloadResponse.receipt:type_name -> nereid.wire.CreditReceipt
 	9,  // 6: nereid.wire.FetchPayloadRequest.part:type_name -> nereid.wire.PayloadReference
-	9,  // 7: nereid.wire.SurveyPayloadsRequest.parts:type_name -> nereid.wire.PayloadReference
+	9,  // 7: nereid.wire.PayloadInventoryRequest.parts:type_name -> nereid.wire.PayloadReference
 	13, // 8: nereid.wire.CatchUpPayloadsRequest.range:type_name -> nereid.wire.RangeDescriptor
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type

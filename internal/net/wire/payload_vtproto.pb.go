@@ -106,11 +106,11 @@ func (m *FetchPayloadRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SurveyPayloadsRequest) CloneVT() *SurveyPayloadsRequest {
+func (m *PayloadInventoryRequest) CloneVT() *PayloadInventoryRequest {
 	if m == nil {
-		return (*SurveyPayloadsRequest)(nil)
+		return (*PayloadInventoryRequest)(nil)
 	}
-	r := new(SurveyPayloadsRequest)
+	r := new(PayloadInventoryRequest)
 	r.NodeId = m.NodeId
 	r.Group = m.Group
 	r.OfferingNodeId = m.OfferingNodeId
@@ -128,15 +128,15 @@ func (m *SurveyPayloadsRequest) CloneVT() *SurveyPayloadsRequest {
 	return r
 }
 
-func (m *SurveyPayloadsRequest) CloneMessageVT() proto.Message {
+func (m *PayloadInventoryRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SurveyPayloadsResponse) CloneVT() *SurveyPayloadsResponse {
+func (m *PayloadInventoryResponse) CloneVT() *PayloadInventoryResponse {
 	if m == nil {
-		return (*SurveyPayloadsResponse)(nil)
+		return (*PayloadInventoryResponse)(nil)
 	}
-	r := new(SurveyPayloadsResponse)
+	r := new(PayloadInventoryResponse)
 	r.Generation = m.Generation
 	r.CommitIndex = m.CommitIndex
 	if rhs := m.IsStored; rhs != nil {
@@ -156,7 +156,7 @@ func (m *SurveyPayloadsResponse) CloneVT() *SurveyPayloadsResponse {
 	return r
 }
 
-func (m *SurveyPayloadsResponse) CloneMessageVT() proto.Message {
+func (m *PayloadInventoryResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -463,7 +463,7 @@ func (m *FetchPayloadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SurveyPayloadsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *PayloadInventoryRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -476,12 +476,12 @@ func (m *SurveyPayloadsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SurveyPayloadsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PayloadInventoryRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SurveyPayloadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PayloadInventoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -526,7 +526,7 @@ func (m *SurveyPayloadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	return len(dAtA) - i, nil
 }
 
-func (m *SurveyPayloadsResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *PayloadInventoryResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -539,12 +539,12 @@ func (m *SurveyPayloadsResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SurveyPayloadsResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PayloadInventoryResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SurveyPayloadsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PayloadInventoryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -793,7 +793,7 @@ func (m *FetchPayloadRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *SurveyPayloadsRequest) SizeVT() (n int) {
+func (m *PayloadInventoryRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -818,7 +818,7 @@ func (m *SurveyPayloadsRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *SurveyPayloadsResponse) SizeVT() (n int) {
+func (m *PayloadInventoryResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1523,7 +1523,7 @@ func (m *FetchPayloadRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SurveyPayloadsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *PayloadInventoryRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1546,10 +1546,10 @@ func (m *SurveyPayloadsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SurveyPayloadsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: PayloadInventoryRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SurveyPayloadsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PayloadInventoryRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1638,7 +1638,7 @@ func (m *SurveyPayloadsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SurveyPayloadsResponse) UnmarshalVT(dAtA []byte) error {
+func (m *PayloadInventoryResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1661,10 +1661,10 @@ func (m *SurveyPayloadsResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SurveyPayloadsResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: PayloadInventoryResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SurveyPayloadsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PayloadInventoryResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

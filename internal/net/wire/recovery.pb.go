@@ -436,8 +436,8 @@ type RecoveryStep struct {
 	Ranges []*RangeDescriptor `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// incomplete_ranges may have a majority, but no replica that has their rows and can catch up.
 	IncompleteRanges []*RangeDescriptor `protobuf:"bytes,4,rep,name=incomplete_ranges,json=incompleteRanges,proto3" json:"incomplete_ranges,omitempty"`
-	// salvages_keys first adds the chunks of source to the ranges that earlier steps have created in its place.
-	SalvagesKeys bool `protobuf:"varint,5,opt,name=salvages_keys,json=salvagesKeys,proto3" json:"salvages_keys,omitempty"`
+	// rebuilds_keys first adds the chunks of source to the ranges that earlier steps have created in its place.
+	RebuildsKeys bool `protobuf:"varint,5,opt,name=rebuilds_keys,json=rebuildsKeys,proto3" json:"rebuilds_keys,omitempty"`
 	// merged_replicas are on other nodes, and first supply the rows that source has lost.
 	MergedReplicas []*ReplicaPosition `protobuf:"bytes,6,rep,name=merged_replicas,json=mergedReplicas,proto3" json:"merged_replicas,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -502,9 +502,9 @@ func (x *RecoveryStep) GetIncompleteRanges() []*RangeDescriptor {
 	return nil
 }
 
-func (x *RecoveryStep) GetSalvagesKeys() bool {
+func (x *RecoveryStep) GetRebuildsKeys() bool {
 	if x != nil {
-		return x.SalvagesKeys
+		return x.RebuildsKeys
 	}
 	return false
 }
@@ -613,7 +613,7 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x06source\x124\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06ranges\x12I\n" +
 	"\x11incomplete_ranges\x18\x04 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x10incompleteRanges\x12#\n" +
-	"\rsalvages_keys\x18\x05 \x01(\bR\fsalvagesKeys\x12E\n" +
+	"\rrebuilds_keys\x18\x05 \x01(\bR\frebuildsKeys\x12E\n" +
 	"\x0fmerged_replicas\x18\x06 \x03(\v2\x1c.nereid.wire.ReplicaPositionR\x0emergedReplicasB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (

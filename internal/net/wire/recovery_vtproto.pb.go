@@ -211,7 +211,7 @@ func (m *RecoveryStep) CloneVT() *RecoveryStep {
 	r := new(RecoveryStep)
 	r.NodeId = m.NodeId
 	r.Source = m.Source.CloneVT()
-	r.SalvagesKeys = m.SalvagesKeys
+	r.RebuildsKeys = m.RebuildsKeys
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*RangeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -713,9 +713,9 @@ func (m *RecoveryStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.SalvagesKeys {
+	if m.RebuildsKeys {
 		i--
-		if m.SalvagesKeys {
+		if m.RebuildsKeys {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -952,7 +952,7 @@ func (m *RecoveryStep) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.SalvagesKeys {
+	if m.RebuildsKeys {
 		n += 2
 	}
 	if len(m.MergedReplicas) > 0 {
@@ -2145,7 +2145,7 @@ func (m *RecoveryStep) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SalvagesKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildsKeys", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2162,7 +2162,7 @@ func (m *RecoveryStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.SalvagesKeys = bool(v != 0)
+			m.RebuildsKeys = bool(v != 0)
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MergedReplicas", wireType)

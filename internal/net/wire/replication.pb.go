@@ -145,9 +145,9 @@ type NodeHeartbeat struct {
 	// send_time is on the monotonic clock of the sender's incarnation.
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	SendTime    int64  `protobuf:"varint,4,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	// A support_epoch other than 0 says that the sender supports the receiver,
+	// A liveness_grant_id other than 0 says that the sender supports the receiver,
 	// and last extended that support for the heartbeat that the echo fields name.
-	SupportEpoch    uint64 `protobuf:"fixed64,5,opt,name=support_epoch,json=supportEpoch,proto3" json:"support_epoch,omitempty"`
+	LivenessGrantId uint64 `protobuf:"fixed64,5,opt,name=liveness_grant_id,json=livenessGrantId,proto3" json:"liveness_grant_id,omitempty"`
 	EchoIncarnation uint64 `protobuf:"fixed64,6,opt,name=echo_incarnation,json=echoIncarnation,proto3" json:"echo_incarnation,omitempty"`
 	EchoSendTime    int64  `protobuf:"varint,7,opt,name=echo_send_time,json=echoSendTime,proto3" json:"echo_send_time,omitempty"`
 	// requests_heartbeats is true if the sender has a range with a member on the receiver.
@@ -161,8 +161,8 @@ type NodeHeartbeat struct {
 	TimestampOffset int64 `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
 	// avoids_leadership is true while the sender has a skewed clock, a slow disk or a slow link.
 	AvoidsLeadership bool `protobuf:"varint,12,opt,name=avoids_leadership,json=avoidsLeadership,proto3" json:"avoids_leadership,omitempty"`
-	// declines_support is true while the receiver's heartbeats are overdue at the sender.
-	DeclinesSupport bool `protobuf:"varint,13,opt,name=declines_support,json=declinesSupport,proto3" json:"declines_support,omitempty"`
+	// declines_grant is true while the receiver's heartbeats are overdue at the sender.
+	DeclinesGrant bool `protobuf:"varint,13,opt,name=declines_grant,json=declinesGrant,proto3" json:"declines_grant,omitempty"`
 	// sync_latency is the longest recent sync of the sender's log, in nanoseconds.
 	SyncLatency int64 `protobuf:"varint,14,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
 	// round_trip is the longest recent one of the sender's link probes, in nanoseconds, or 0.
@@ -229,9 +229,9 @@ func (x *NodeHeartbeat) GetSendTime() int64 {
 	return 0
 }
 
-func (x *NodeHeartbeat) GetSupportEpoch() uint64 {
+func (x *NodeHeartbeat) GetLivenessGrantId() uint64 {
 	if x != nil {
-		return x.SupportEpoch
+		return x.LivenessGrantId
 	}
 	return 0
 }
@@ -292,9 +292,9 @@ func (x *NodeHeartbeat) GetAvoidsLeadership() bool {
 	return false
 }
 
-func (x *NodeHeartbeat) GetDeclinesSupport() bool {
+func (x *NodeHeartbeat) GetDeclinesGrant() bool {
 	if x != nil {
-		return x.DeclinesSupport
+		return x.DeclinesGrant
 	}
 	return false
 }
@@ -378,8 +378,8 @@ type RaftMessage struct {
 	Reject     bool         `protobuf:"varint,14,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint uint64       `protobuf:"varint,15,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte       `protobuf:"bytes,16,opt,name=context,proto3" json:"context,omitempty"`
-	// support_epoch is the epoch for which a follower is bound to the leader of term, or 0.
-	SupportEpoch uint64 `protobuf:"fixed64,17,opt,name=support_epoch,json=supportEpoch,proto3" json:"support_epoch,omitempty"`
+	// liveness_grant_id is the epoch for which a follower is bound to the leader of term, or 0.
+	LivenessGrantId uint64 `protobuf:"fixed64,17,opt,name=liveness_grant_id,json=livenessGrantId,proto3" json:"liveness_grant_id,omitempty"`
 	// truncated_index is the last index that the leader has deleted from its log.
 	TruncatedIndex uint64 `protobuf:"varint,18,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	// is_leader_idle is true if the leader expects to send nothing more.
@@ -538,9 +538,9 @@ func (x *RaftMessage) GetContext() []byte {
 	return nil
 }
 
-func (x *RaftMessage) GetSupportEpoch() uint64 {
+func (x *RaftMessage) GetLivenessGrantId() uint64 {
 	if x != nil {
-		return x.SupportEpoch
+		return x.LivenessGrantId
 	}
 	return 0
 }
@@ -1199,15 +1199,15 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"#internal/net/wire/replication.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"F\n" +
 	"\fWriteCounter\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xa5\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xa8\x05\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x06R\btoNodeId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1b\n" +
-	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12#\n" +
-	"\rsupport_epoch\x18\x05 \x01(\x06R\fsupportEpoch\x12)\n" +
+	"\tsend_time\x18\x04 \x01(\x03R\bsendTime\x12*\n" +
+	"\x11liveness_grant_id\x18\x05 \x01(\x06R\x0flivenessGrantId\x12)\n" +
 	"\x10echo_incarnation\x18\x06 \x01(\x06R\x0fechoIncarnation\x12$\n" +
 	"\x0eecho_send_time\x18\a \x01(\x03R\fechoSendTime\x12/\n" +
 	"\x13requests_heartbeats\x18\b \x01(\bR\x12requestsHeartbeats\x12@\n" +
@@ -1216,13 +1216,13 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	" \x01(\v2\x19.nereid.wire.WriteCounterR\x0freceiverCounter\x12\x1b\n" +
 	"\twall_time\x18\v \x01(\x03R\bwallTime\x12)\n" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x12+\n" +
-	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
-	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
+	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12%\n" +
+	"\x0edeclines_grant\x18\r \x01(\bR\rdeclinesGrant\x12!\n" +
 	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18\x0f \x01(\x03R\troundTripJ\x04\b\x1e\x10\x1f\"%\n" +
 	"\tLinkProbe\x12\x18\n" +
-	"\apadding\x18\x01 \x01(\fR\apadding\"\xb3\a\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\xba\a\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +
@@ -1243,8 +1243,8 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x06reject\x18\x0e \x01(\bR\x06reject\x12\x1f\n" +
 	"\vreject_hint\x18\x0f \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
-	"\acontext\x18\x10 \x01(\fR\acontext\x12#\n" +
-	"\rsupport_epoch\x18\x11 \x01(\x06R\fsupportEpoch\x12'\n" +
+	"\acontext\x18\x10 \x01(\fR\acontext\x12*\n" +
+	"\x11liveness_grant_id\x18\x11 \x01(\x06R\x0flivenessGrantId\x12'\n" +
 	"\x0ftruncated_index\x18\x12 \x01(\x04R\x0etruncatedIndex\x12$\n" +
 	"\x0eis_leader_idle\x18\x13 \x01(\bR\fisLeaderIdle\x122\n" +
 	"\x05range\x18\x14 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1d\n" +

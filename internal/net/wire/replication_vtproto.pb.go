@@ -47,7 +47,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.ToNodeId = m.ToNodeId
 	r.Incarnation = m.Incarnation
 	r.SendTime = m.SendTime
-	r.SupportEpoch = m.SupportEpoch
+	r.LivenessGrantId = m.LivenessGrantId
 	r.EchoIncarnation = m.EchoIncarnation
 	r.EchoSendTime = m.EchoSendTime
 	r.RequestsHeartbeats = m.RequestsHeartbeats
@@ -56,7 +56,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.WallTime = m.WallTime
 	r.TimestampOffset = m.TimestampOffset
 	r.AvoidsLeadership = m.AvoidsLeadership
-	r.DeclinesSupport = m.DeclinesSupport
+	r.DeclinesGrant = m.DeclinesGrant
 	r.SyncLatency = m.SyncLatency
 	r.RoundTrip = m.RoundTrip
 	if len(m.unknownFields) > 0 {
@@ -110,7 +110,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Commit = m.Commit
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
-	r.SupportEpoch = m.SupportEpoch
+	r.LivenessGrantId = m.LivenessGrantId
 	r.TruncatedIndex = m.TruncatedIndex
 	r.IsLeaderIdle = m.IsLeaderIdle
 	r.Range = m.Range.CloneVT()
@@ -461,9 +461,9 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.DeclinesSupport {
+	if m.DeclinesGrant {
 		i--
-		if m.DeclinesSupport {
+		if m.DeclinesGrant {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -527,9 +527,9 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x31
 	}
-	if m.SupportEpoch != 0 {
+	if m.LivenessGrantId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SupportEpoch))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LivenessGrantId))
 		i--
 		dAtA[i] = 0x29
 	}
@@ -698,9 +698,9 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.SupportEpoch != 0 {
+	if m.LivenessGrantId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SupportEpoch))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LivenessGrantId))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1368,7 +1368,7 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	if m.SendTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTime))
 	}
-	if m.SupportEpoch != 0 {
+	if m.LivenessGrantId != 0 {
 		n += 9
 	}
 	if m.EchoIncarnation != 0 {
@@ -1394,7 +1394,7 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	if m.AvoidsLeadership {
 		n += 2
 	}
-	if m.DeclinesSupport {
+	if m.DeclinesGrant {
 		n += 2
 	}
 	if m.SyncLatency != 0 {
@@ -1483,7 +1483,7 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SupportEpoch != 0 {
+	if m.LivenessGrantId != 0 {
 		n += 10
 	}
 	if m.TruncatedIndex != 0 {
@@ -1873,13 +1873,13 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupportEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LivenessGrantId", wireType)
 			}
-			m.SupportEpoch = 0
+			m.LivenessGrantId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SupportEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.LivenessGrantId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 1 {
@@ -2043,7 +2043,7 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 			m.AvoidsLeadership = bool(v != 0)
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesSupport", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesGrant", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2060,7 +2060,7 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.DeclinesSupport = bool(v != 0)
+			m.DeclinesGrant = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatency", wireType)
@@ -2581,13 +2581,13 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 17:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupportEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LivenessGrantId", wireType)
 			}
-			m.SupportEpoch = 0
+			m.LivenessGrantId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SupportEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.LivenessGrantId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 18:
 			if wireType != 0 {

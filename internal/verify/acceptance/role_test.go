@@ -178,7 +178,7 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 	assertTransactionDenied(slices.Repeat([]*wire.Operation{kvclient.Check(root, nil)}, kvclient.MaxBatchLength+1)...)
 	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Watch{Watch: &wire.WatchRequest{PendingChange: &wire.Change{Group: root}}}})
 	for _, caller := range []*rpc.Client{reader, worker} {
-		err = sendRequest(caller, d.addresses[0], payloadclient.MethodSurvey, &wire.SurveyPayloadsRequest{OfferingNodeId: 1})
+		err = sendRequest(caller, d.addresses[0], payloadclient.MethodInventory, &wire.PayloadInventoryRequest{OfferingNodeId: 1})
 		assert.ErrorIs(t, err, rpc.ErrAccessDenied)
 	}
 	lease := schema.ViewLeaseKey(readerStore.NewID())

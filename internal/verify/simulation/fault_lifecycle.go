@@ -30,7 +30,7 @@ func (s *simulation) decommissionNode() {
 
 func (s *simulation) changeMode(name string, operate nodeOperation) {
 	index := rand.IntN(s.cluster.CountNodes())
-	if subject := s.cluster.GetNode(index); subject != nil && subject.GetDirectory() != nil {
+	if subject := s.cluster.GetNode(index); subject != nil && subject.GetGossipCache() != nil {
 		record := &wire.NodeRecord{NodeId: subject.GetID()}
 		s.recordEvent("fault: %s node%d: %v", name, index, s.runOperation(operate, record))
 		s.waitForOutage()
@@ -65,10 +65,10 @@ func (s *simulation) resumeNode(index int, record *wire.NodeRecord) {
 func (s *simulation) resumeSuccessor(index int, record *wire.NodeRecord) {
 	s.retryUntilSuccess("resumption", repairTimeout, func() error {
 		switch subject := s.cluster.GetNode(index); {
-		case subject == nil || subject.GetDirectory() == nil:
+		case subject == nil || subject.GetGossipCache() == nil:
 			return fmt.Errorf("node%d is down, or has not yet joined under its new ID", index)
 		case subject.GetID() != record.NodeId:
-			subject.GetDirectory().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
+			subject.GetGossipCache().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
 		}
 		return nil
 	})

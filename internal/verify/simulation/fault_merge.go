@@ -74,7 +74,7 @@ func (s *simulation) checkMergesEnd() {
 			}
 			for _, replica := range running.GetStore().GetHost().ListReplicas() {
 				local := replica.GetDescriptor()
-				if local.IsFrozen() || running.GetDirectory().FindRoute(local.FirstGroup).GetRange().ProvesMergeOf(local) {
+				if local.IsFrozen() || running.GetGossipCache().FindRoute(local.FirstGroup).GetRange().ProvesMergeOf(local) {
 					return fmt.Errorf("node%d still has the frozen or merged replica {%v}", index, local)
 				}
 			}

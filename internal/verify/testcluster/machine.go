@@ -83,10 +83,10 @@ func (c *Cluster) AddNode() int {
 	nodeID := c.GetNode(index).GetID()
 	for _, running := range c.listRunningNodes() {
 		c.WaitUntil("the new node is known", func() bool {
-			if running.GetDirectory() == nil {
+			if running.GetGossipCache() == nil {
 				return false
 			}
-			_, isKnown := running.GetDirectory().FindMember(nodeID)
+			_, isKnown := running.GetGossipCache().FindNode(nodeID)
 			return isKnown
 		})
 	}

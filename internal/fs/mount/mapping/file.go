@@ -49,7 +49,7 @@ type mappedFile struct {
 
 	// mutex guards the other fields.
 	mutex   sync.Mutex
-	changed concurrent.Condition
+	changed concurrent.Cond
 	// referenceCount counts the handles, the backing files and the running updates.
 	referenceCount int
 	// isRemoved reports that the file has left the tables of the server.

@@ -12,7 +12,7 @@ import (
 // Table holds the page reads of one kernel inode. The zero value is empty. Its mutex is a leaf.
 type Table struct {
 	mutex   sync.Mutex
-	changed concurrent.Condition
+	changed concurrent.Cond
 	reads   map[*Read]struct{}
 }
 

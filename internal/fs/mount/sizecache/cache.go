@@ -43,7 +43,7 @@ type Cache struct {
 
 	// mutex guards the other fields, and changed announces each change of them.
 	mutex                                   sync.Mutex
-	changed                                 concurrent.Condition
+	changed                                 concurrent.Cond
 	handleCount, readerCount, appenderCount int
 	// hasLimitedAppender is set by WatchSizeLimit, until handleCount is 0.
 	hasLimitedAppender bool

@@ -16,7 +16,7 @@
 //
 // The offset of an append is the kernel's cached size, which another mount may have outdated,
 // and a WRITE shows O_APPEND but not RWF_APPEND. If the flags of its call are unreadable, a
-// request at an offset in the node's SizeHistory commits only if the file has that size.
+// request at an offset in the node's SizeLog commits only if the file has that size.
 // An append and an overwrite then mean the same. The history also exposes the
 // truncation with which the kernel rolls back a failed asynchronous write (rollback.go).
 //

@@ -47,7 +47,7 @@ func NewService(config Config) *Service {
 type File struct {
 	file *fs.File
 	// sizes belongs to the kernel's inode of the file.
-	sizes       *SizeHistory
+	sizes       *SizeLog
 	transaction transactionState
 	shortReads  shortReadList
 	repetitions repetitionList
@@ -55,7 +55,7 @@ type File struct {
 }
 
 // NewFile returns the state of file, which the kernel has opened on the inode with sizes.
-func NewFile(file *fs.File, sizes *SizeHistory) *File {
+func NewFile(file *fs.File, sizes *SizeLog) *File {
 	return &File{file: file, sizes: sizes}
 }
 

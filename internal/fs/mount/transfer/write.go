@@ -38,7 +38,7 @@ type Write struct {
 	split   *splitCall
 	// isAcknowledgement reports that an earlier request has committed split.
 	isAcknowledgement bool
-	// isAtCachedSize reports that the offset of the request was in the SizeHistory at its arrival.
+	// isAtCachedSize reports that the offset of the request was in the SizeLog at its arrival.
 	isAtCachedSize bool
 	// heldLength is the request's part of Service.heldWriteBytes.
 	heldLength int64

@@ -18,8 +18,8 @@ const (
 
 var errLacksSpace = fmt.Errorf("less than %d%% of the cluster's space is available", namedsnapshot.MinAvailablePercent)
 
-// conditions is what the rules know apart from the catalog.
-type conditions struct {
+// planInputs is what the rules know apart from the catalog.
+type planInputs struct {
 	now        time.Time
 	lacksSpace bool
 	// mustFreeSpace asks for the deletion of one scheduled snapshot.
@@ -29,7 +29,7 @@ type conditions struct {
 }
 
 // advanceCatalog makes the changes that need no answer of a range. catalog has version.
-func advanceCatalog(catalog *wire.SnapshotCatalog, version int64, current conditions) {
+func advanceCatalog(catalog *wire.SnapshotCatalog, version int64, current planInputs) {
 	if catalog.LacksSpace = current.lacksSpace; current.lacksSpace {
 		current.refusal = errLacksSpace
 	}

@@ -15,20 +15,20 @@ import (
 // testCatalog runs the rules without a cluster.
 type testCatalog struct {
 	*wire.SnapshotCatalog
-	conditions
+	planInputs
 	version int64
 }
 
 // newTestCatalog starts on a Saturday.
 func newTestCatalog(schedule *wire.SnapshotSchedule) *testCatalog {
-	return &testCatalog{SnapshotCatalog: &wire.SnapshotCatalog{Schedule: schedule}, conditions: conditions{now: time.Date(2027, 1, 9, 11, 30, 0, 0, time.UTC)}}
+	return &testCatalog{SnapshotCatalog: &wire.SnapshotCatalog{Schedule: schedule}, planInputs: planInputs{now: time.Date(2027, 1, 9, 11, 30, 0, 0, time.UTC)}}
 }
 
 // runPasses runs enough passes for every period. Each attempt ends with failure.
 func (c *testCatalog) runPasses(failure error) {
 	for range 2*len(periods) + 1 {
 		c.version += 2
-		advanceCatalog(c.SnapshotCatalog, c.version, c.conditions)
+		advanceCatalog(c.SnapshotCatalog, c.version, c.planInputs)
 		c.mustFreeSpace = false
 		if request := beginAttempt(c.SnapshotCatalog, c.version+1, c.now); request != nil {
 			finishAttempt(c.SnapshotCatalog, request, cut{timestamp: c.version}, failure, c.now)

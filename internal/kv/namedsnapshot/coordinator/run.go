@@ -93,8 +93,8 @@ func (c *coordinator) runPass(ctx context.Context, local *wire.SnapshotCatalog) 
 	return nil
 }
 
-func (c *coordinator) observeConditions() conditions {
-	current := conditions{now: c.readTime(), lacksSpace: lacksSpace(c.GetSpace().GetFiles()), refusal: c.CheckCreation()}
+func (c *coordinator) observeConditions() planInputs {
+	current := planInputs{now: c.readTime(), lacksSpace: lacksSpace(c.GetSpace().GetFiles()), refusal: c.CheckCreation()}
 	switch {
 	case !current.lacksSpace:
 		c.shortageTime = time.Time{}

@@ -30,7 +30,7 @@ func (p period) formatName(now time.Time) string {
 }
 
 // applySchedule requests the snapshots that are due, and deletes the surplus ones.
-func applySchedule(catalog *wire.SnapshotCatalog, version int64, current conditions) {
+func applySchedule(catalog *wire.SnapshotCatalog, version int64, current planInputs) {
 	isComplete := true
 	for _, p := range periods {
 		count := int(p.getCount(catalog.Schedule))
@@ -58,7 +58,7 @@ func listReadable(catalog *wire.SnapshotCatalog, isSelected func(wire.NamedSnaps
 }
 
 // requestIfDue reports whether the current interval of p has had its snapshot. One that was deleted is not created again.
-func requestIfDue(catalog *wire.SnapshotCatalog, version int64, p period, current conditions) (isComplete bool) {
+func requestIfDue(catalog *wire.SnapshotCatalog, version int64, p period, current planInputs) (isComplete bool) {
 	name := p.formatName(current.now)
 	var failure string
 	switch snapshot := catalog.FindSnapshot(name); {

@@ -25,40 +25,40 @@ const (
 var (
 	// heartbeatTimeout without a heartbeat makes a node decline support.
 	heartbeatTimeout = detector.Timeout{Base: 2 * HeartbeatInterval, RoundTripCount: 2}
-	// epochTimeout without an extension ends an epoch.
-	epochTimeout = detector.Timeout{Base: Duration, RoundTripCount: 2}
+	// grantTimeout without an extension ends an epoch.
+	grantTimeout = detector.Timeout{Base: Duration, RoundTripCount: 2}
 )
 
 // Grant is the peer's promise that Epoch lasts at least until Expiry on this
 // node's monotonic clock. The zero value promises nothing.
 type Grant struct {
-	Epoch  uint64
+	ID     uint64
 	Expiry time.Duration
 }
 
 // Covers reports whether a follower that bound itself in epoch is still bound at now.
-func (g Grant) Covers(epoch uint64, now time.Duration) bool {
-	return epoch != 0 && epoch == g.Epoch && now < g.Expiry
+func (g Grant) Covers(grantID uint64, now time.Duration) bool {
+	return grantID != 0 && grantID == g.ID && now < g.Expiry
 }
 
 // State is the support in both directions.
 type State struct {
-	// Epoch is this node's epoch of support for the peer, or 0 between epochs.
-	Epoch uint64
-	Grant Grant
+	// IssuedGrantID is this node's epoch of support for the peer, or 0 between epochs.
+	IssuedGrantID uint64
+	Grant         Grant
 }
 
 // IsLive reports whether heartbeats arrive in both directions.
 func (s State) IsLive() bool {
-	return s.Epoch != 0 && s.Grant.Epoch != 0
+	return s.IssuedGrantID != 0 && s.Grant.ID != 0
 }
 
 // Link is one node's end of a pair.
 type Link struct {
 	incarnation uint64
-	// lastEpoch starts at the random incarnation, so a restart reuses no epoch.
-	lastEpoch uint64
-	state     State
+	// lastGrantID starts at the random incarnation, so a restart reuses no epoch.
+	lastGrantID uint64
+	state       State
 
 	// These fields describe the last heartbeat that extended the support.
 	peerIncarnation     uint64
@@ -72,7 +72,7 @@ type Link struct {
 
 // NewLink returns a link without support. incarnation is random and below 1<<63.
 func NewLink(incarnation uint64) Link {
-	return Link{incarnation: incarnation, lastEpoch: incarnation}
+	return Link{incarnation: incarnation, lastGrantID: incarnation}
 }
 
 // GetState returns the current support.
@@ -102,10 +102,10 @@ func (l *Link) isHeartbeatOverdue() bool {
 func (l *Link) FillHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
 	heartbeat.Incarnation = l.incarnation
 	heartbeat.SendTime = int64(now)
-	heartbeat.SupportEpoch = l.state.Epoch
+	heartbeat.LivenessGrantId = l.state.IssuedGrantID
 	heartbeat.EchoIncarnation = l.peerIncarnation
 	heartbeat.EchoSendTime = l.peerSendTime
-	heartbeat.DeclinesSupport = l.isHeartbeatOverdue()
+	heartbeat.DeclinesGrant = l.isHeartbeatOverdue()
 }
 
 // ReceiveHeartbeat begins or extends the support for the peer. It reports whether
@@ -116,23 +116,23 @@ func (l *Link) FillHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
 // Ending the epoch at once would be unsafe, because the heartbeat may be a
 // delayed one from the previous incarnation.
 func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) (needsReply bool) {
-	beginsEpoch := l.state.Epoch == 0
-	if beginsEpoch {
-		l.lastEpoch++
-		l.state.Epoch = l.lastEpoch
+	beginsGrant := l.state.IssuedGrantID == 0
+	if beginsGrant {
+		l.lastGrantID++
+		l.state.IssuedGrantID = l.lastGrantID
 	} else if heartbeat.Incarnation != l.peerIncarnation || heartbeat.SendTime < l.peerSendTime {
 		return false
 	}
-	needsReply = beginsEpoch || l.isHeartbeatOverdue()
+	needsReply = beginsGrant || l.isHeartbeatOverdue()
 	l.ticksSinceHeartbeat = 0
-	if beginsEpoch || !heartbeat.DeclinesSupport {
+	if beginsGrant || !heartbeat.DeclinesGrant {
 		l.peerIncarnation, l.peerSendTime = heartbeat.Incarnation, heartbeat.SendTime
 		l.extensionTime, l.ticksSinceExtension = now, 0
 	}
 
 	l.state.Grant = Grant{}
-	if heartbeat.SupportEpoch != 0 && heartbeat.EchoIncarnation == l.incarnation {
-		l.state.Grant = Grant{Epoch: heartbeat.SupportEpoch, Expiry: time.Duration(heartbeat.EchoSendTime) + GrantDuration}
+	if heartbeat.LivenessGrantId != 0 && heartbeat.EchoIncarnation == l.incarnation {
+		l.state.Grant = Grant{ID: heartbeat.LivenessGrantId, Expiry: time.Duration(heartbeat.EchoSendTime) + GrantDuration}
 	}
 	return needsReply
 }
@@ -145,7 +145,7 @@ func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration
 func (l *Link) Tick(now time.Duration) {
 	l.ticksSinceHeartbeat++
 	l.ticksSinceExtension++
-	if now-l.extensionTime >= Duration && l.hasTimedOut(l.ticksSinceExtension, epochTimeout) {
+	if now-l.extensionTime >= Duration && l.hasTimedOut(l.ticksSinceExtension, grantTimeout) {
 		l.state = State{}
 	}
 }

@@ -33,25 +33,25 @@ func advanceTicks(link *Link, start, duration time.Duration) {
 	}
 }
 
-func TestThreeHeartbeatsEstablishSupport(t *testing.T) {
+func TestThreeHeartbeatsEstablishLiveness(t *testing.T) {
 	leader, follower := connectLinks()
 	assert.True(t, leader.GetState().IsLive())
 	assert.True(t, follower.GetState().IsLive())
-	assert.Equal(t, Grant{Epoch: follower.GetState().Epoch, Expiry: GrantDuration}, leader.GetState().Grant)
+	assert.Equal(t, Grant{ID: follower.GetState().IssuedGrantID, Expiry: GrantDuration}, leader.GetState().Grant)
 	assert.False(t, Grant{Expiry: time.Hour}.Covers(0, 0))
 }
 
-func TestSupportResumesInNewEpoch(t *testing.T) {
+func TestLivenessResumesWithNewGrantID(t *testing.T) {
 	leader, follower := connectLinks()
-	epoch := follower.GetState().Epoch
+	grantID := follower.GetState().IssuedGrantID
 	advanceTicks(follower, 0, Duration-TickInterval)
-	assert.Equal(t, epoch, follower.GetState().Epoch)
+	assert.Equal(t, grantID, follower.GetState().IssuedGrantID)
 	follower.Tick(Duration)
 	assert.Zero(t, follower.GetState())
 	assert.True(t, follower.ReceiveHeartbeat(newHeartbeat(leader, Duration), Duration))
 	leader.ReceiveHeartbeat(newHeartbeat(follower, Duration), Duration)
-	assert.False(t, leader.GetState().Grant.Covers(epoch, Duration))
-	assert.True(t, leader.GetState().Grant.Covers(follower.GetState().Epoch, Duration))
+	assert.False(t, leader.GetState().Grant.Covers(grantID, Duration))
+	assert.True(t, leader.GetState().Grant.Covers(follower.GetState().IssuedGrantID, Duration))
 }
 
 func TestPausedNodeSuspectsNobodyAtOnce(t *testing.T) {
@@ -65,7 +65,7 @@ func TestOverloadExtendsTheEpochButNoGrant(t *testing.T) {
 	leader.SetPeerDelay(time.Second)
 	advanceTicks(leader, 0, 2*time.Second)
 	assert.True(t, leader.GetState().IsLive())
-	assert.False(t, newHeartbeat(leader, 2*time.Second).DeclinesSupport)
+	assert.False(t, newHeartbeat(leader, 2*time.Second).DeclinesGrant)
 	assert.Equal(t, GrantDuration, leader.GetState().Grant.Expiry)
 	advanceTicks(leader, 2*time.Second, Duration)
 	assert.Zero(t, leader.GetState())
@@ -79,27 +79,27 @@ func TestRestartedPeerDoesNotExtendEpoch(t *testing.T) {
 	restarted.ReceiveHeartbeat(newHeartbeat(follower, Duration/2), 0)
 	assert.Zero(t, restarted.GetState().Grant)
 	advanceTicks(follower, Duration/2, Duration/2)
-	assert.Zero(t, follower.GetState().Epoch)
+	assert.Zero(t, follower.GetState().IssuedGrantID)
 }
 
-func TestNodeThatReceivesNothingDeclinesSupport(t *testing.T) {
+func TestNodeThatReceivesNothingDeclinesGrant(t *testing.T) {
 	leader, follower := connectLinks()
 	advanceTicks(leader, 0, Duration/2)
 	advanceTicks(follower, 0, Duration/2)
 	follower.ReceiveHeartbeat(newHeartbeat(leader, Duration/2), Duration/2)
-	assert.False(t, newHeartbeat(follower, Duration/2).DeclinesSupport)
+	assert.False(t, newHeartbeat(follower, Duration/2).DeclinesGrant)
 	advanceTicks(follower, Duration/2, Duration/2)
-	assert.Zero(t, follower.GetState().Epoch)
+	assert.Zero(t, follower.GetState().IssuedGrantID)
 }
 
-func TestNodeKeepsDecliningSupportAfterItsOwnEpochHasEnded(t *testing.T) {
+func TestNodeKeepsDecliningAfterItsOwnGrantHasEnded(t *testing.T) {
 	leader, follower := connectLinks()
 	advanceTicks(leader, 0, Duration)
-	require.Zero(t, leader.GetState().Epoch)
+	require.Zero(t, leader.GetState().IssuedGrantID)
 	advanceTicks(follower, 0, Duration-TickInterval)
 	follower.ReceiveHeartbeat(newHeartbeat(leader, Duration), Duration-TickInterval)
 	follower.Tick(Duration)
-	assert.Zero(t, follower.GetState().Epoch)
+	assert.Zero(t, follower.GetState().IssuedGrantID)
 }
 
 // Heartbeats are lost, delayed, reordered and duplicated, clocks drift, and the leader restarts.
@@ -127,8 +127,8 @@ func TestGrantNeverOutlastsEpoch(t *testing.T) {
 			"deliverToFollower": func(t *rapid.T) { follower.ReceiveHeartbeat(drawRecent(t, toFollower), now) },
 			"restartLeader":     func(*rapid.T) { *leader, leaderStartTime = NewLink(leader.incarnation+1), now },
 			"": func(t *rapid.T) {
-				if grant := leader.GetState().Grant; grant.Covers(grant.Epoch, readLeaderClock()) {
-					require.Equal(t, grant.Epoch, follower.GetState().Epoch)
+				if grant := leader.GetState().Grant; grant.Covers(grant.ID, readLeaderClock()) {
+					require.Equal(t, grant.ID, follower.GetState().IssuedGrantID)
 				}
 			},
 		})

@@ -14,14 +14,14 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
-// SalvageKeys gives the ranges that have replaced descriptor the key of each part that its local replica stores.
+// RebuildKeys gives the ranges that have replaced descriptor the key of each part that its local replica stores.
 // Their backfill then fetches those parts from this node, which retains them after the replica is discarded.
 //
 // A replica that lacks rows is never the preferred source of a recovery, but may have chunks that the source lacks.
-func (s *Server) SalvageKeys(ctx context.Context, client *kvclient.Client, descriptor *wire.RangeDescriptor) error {
+func (s *Server) RebuildKeys(ctx context.Context, client *kvclient.Client, descriptor *wire.RangeDescriptor) error {
 	commits, ctx := errgroup.WithContext(ctx)
 	commits.SetLimit(kvclient.MaxParallelBatches)
-	salvageKey := func(engineKey []byte, reference *wire.PayloadReference) (bool, error) {
+	rebuildKey := func(engineKey []byte, reference *wire.PayloadReference) (bool, error) {
 		if isStored, err := s.store.IsStored(s.getOwnPart(descriptor, reference)); !isStored {
 			return true, err
 		}
@@ -45,7 +45,7 @@ func (s *Server) SalvageKeys(ctx context.Context, client *kvclient.Client, descr
 		if err != nil {
 			return false, err
 		}
-		return salvageKey(holder, reference)
+		return rebuildKey(holder, reference)
 	})
 	start, end := engine.GetGroupSpan(engine.TableLatest, descriptor.FirstGroup, descriptor.LastGroup)
 	valueErr := raftlog.ScanRows(s.config.Engine, start, end, func(engineKey, encoded []byte) (bool, error) {
@@ -53,10 +53,10 @@ func (s *Server) SalvageKeys(ctx context.Context, client *kvclient.Client, descr
 		if err := value.UnmarshalVT(encoded); err != nil || value.Payload == nil {
 			return true, err
 		}
-		return salvageKey(engineKey, value.Payload)
+		return rebuildKey(engineKey, value.Payload)
 	})
 	if err := errors.Join(commits.Wait(), holderErr, valueErr); err != nil {
-		return fmt.Errorf("salvage the chunks of range %016x: %w", descriptor.RangeId, err)
+		return fmt.Errorf("rebuild the chunk keys of range %016x: %w", descriptor.RangeId, err)
 	}
 	return nil
 }

@@ -21,9 +21,9 @@ const (
 	maxParallelHolds = 128
 )
 
-// Snapshot reads an interval of groups at one timestamp. It keeps the keys'
+// ReadSnapshot reads an interval of groups at one timestamp. It keeps the keys'
 // superseded versions, but not the payloads of deleted keys.
-type Snapshot struct {
+type ReadSnapshot struct {
 	// Timestamp is at least that of every commit that finished before Hold was called.
 	Timestamp int64
 
@@ -37,7 +37,7 @@ type Snapshot struct {
 }
 
 // Hold returns a snapshot of the groups [firstGroup, lastGroup]. The caller releases it.
-func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snapshot, error) {
+func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*ReadSnapshot, error) {
 	snapshot := c.startSnapshot(firstGroup, lastGroup)
 	timestamp, rangeCount, err := snapshot.sendToRanges(ctx, wire.HoldRequest_ACQUIRE)
 	snapshot.chosenTimestamp.Store(timestamp)
@@ -54,15 +54,15 @@ func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snaps
 }
 
 // startSnapshot starts the renewals of a hold that the caller acquires.
-func (c *Client) startSnapshot(firstGroup, lastGroup uint64) *Snapshot {
+func (c *Client) startSnapshot(firstGroup, lastGroup uint64) *ReadSnapshot {
 	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
-	snapshot := &Snapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal, released: make(chan struct{})}
+	snapshot := &ReadSnapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal, released: make(chan struct{})}
 	c.startBackground(func() { snapshot.renewUntilReleased(renewalContext) })
 	return snapshot
 }
 
 // sendToRanges applies action to each range, and returns their highest timestamp.
-func (s *Snapshot) sendToRanges(ctx context.Context, action wire.HoldRequest_Action) (timestamp int64, rangeCount int, err error) {
+func (s *ReadSnapshot) sendToRanges(ctx context.Context, action wire.HoldRequest_Action) (timestamp int64, rangeCount int, err error) {
 	body := &wire.RangeRequest_Hold{Hold: &wire.HoldRequest{Action: action, HoldId: s.holdID, LastGroup: s.lastGroup, ReadTimestamp: s.chosenTimestamp.Load()}}
 	var mutex sync.Mutex
 	err = s.client.VisitRanges(ctx, s.firstGroup, s.lastGroup, maxParallelHolds, func(ctx context.Context, group, lastGroup uint64) error {
@@ -83,7 +83,7 @@ func (s *Snapshot) sendToRanges(ctx context.Context, action wire.HoldRequest_Act
 	return timestamp, rangeCount, err
 }
 
-func (s *Snapshot) renewUntilReleased(ctx context.Context) {
+func (s *ReadSnapshot) renewUntilReleased(ctx context.Context) {
 	defer close(s.released)
 	ticker := time.NewTicker(firstRenewalDelay)
 	defer ticker.Stop()
@@ -106,18 +106,18 @@ func (s *Snapshot) renewUntilReleased(ctx context.Context) {
 }
 
 // Read is Client.Read at the snapshot's timestamp.
-func (s *Snapshot) Read(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error) {
+func (s *ReadSnapshot) Read(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error) {
 	return s.client.executeReads(ctx, &readBatch{timestamp: s.Timestamp, reads: reads})
 }
 
 // Release ends the snapshot. It does not wait.
-func (s *Snapshot) Release() {
+func (s *ReadSnapshot) Release() {
 	s.stopRenewal()
 }
 
 // ReleaseAndWait is Release for a process that is about to exit, which would leave
 // the holds to expire. It waits no longer than holdRenewalInterval.
-func (s *Snapshot) ReleaseAndWait() {
+func (s *ReadSnapshot) ReleaseAndWait() {
 	s.Release()
 	select {
 	case <-s.released:

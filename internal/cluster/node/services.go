@@ -27,17 +27,17 @@ import (
 // ErrForeignCluster reports a node that belongs to another cluster than the expected one.
 var ErrForeignCluster = identity.ErrUnrelatedCluster
 
-// member holds the services of a node that belongs to a cluster.
-type member struct {
+// services holds the services of a node that belongs to a cluster.
+type services struct {
 	// hasDivergedStore is the latest result of mayHaveDiverged for any retired store.
 	hasDivergedStore atomic.Bool
 
-	nodeID    uint64
-	manifest  *wire.ClusterManifest
-	directory *gossip.Directory
-	router    *kvclient.Client
-	revoker   *delegation.Revoker
-	store     *kvserver.Store
+	nodeID   uint64
+	manifest *wire.ClusterManifest
+	gossip   *gossip.Cache
+	router   *kvclient.Client
+	revoker  *delegation.Revoker
+	store    *kvserver.Store
 
 	// refusalTime is when a write last failed for lack of space, or nil.
 	refusalTime        atomic.Pointer[time.Time]
@@ -47,11 +47,11 @@ type member struct {
 	quotas             quota.Coordinator
 }
 
-func (m *member) buildMembership(peers []*wire.NodeRecord) *wire.ClusterMembership {
+func (m *services) buildMembership(peers []*wire.NodeRecord) *wire.ClusterMembership {
 	return &wire.ClusterMembership{Manifest: m.manifest, Peers: peers}
 }
 
-func (m *member) close() {
+func (m *services) close() {
 	m.revoker.Close()
 	m.router.Close()
 	m.store.Close()
@@ -67,7 +67,7 @@ func (i *instance) installMembership(membership *wire.ClusterMembership) error {
 	if err := i.lifetime.Err(); err != nil {
 		return fmt.Errorf("node is stopping: %w", err)
 	}
-	if current := i.member.Load(); current != nil {
+	if current := i.services.Load(); current != nil {
 		if clusterID := membership.Manifest.ClusterId; current.manifest.ClusterId != clusterID {
 			return fmt.Errorf("%w: %v, not %v", ErrForeignCluster, ID(current.manifest.ClusterId), ID(clusterID))
 		}
@@ -83,7 +83,7 @@ func (i *instance) installMembership(membership *wire.ClusterMembership) error {
 	err := i.saveMembership(membership)
 	if err == nil {
 		i.closeUncheckedConnections(membership.Manifest)
-		err = i.startMember(membership)
+		err = i.startClusterServices(membership)
 	}
 	if err != nil {
 		i.fail(err)
@@ -126,14 +126,14 @@ func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
 	return i.identity.UpdateRecord(func(record *wire.NodeIdentity) { record.IsBootstrapped = true })
 }
 
-func (i *instance) startMember(membership *wire.ClusterMembership) error {
+func (i *instance) startClusterServices(membership *wire.ClusterMembership) error {
 	config := i.config
 	formerNodeIDs, err := listStaleNodeIDs(config)
 	if err != nil {
 		return err
 	}
-	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
-	m.directory = gossip.New(gossip.Config{
+	m := &services{nodeID: i.self.NodeId, manifest: membership.Manifest}
+	m.gossip = gossip.New(gossip.Config{
 		ClusterID:     m.manifest.ClusterId,
 		Self:          i.self,
 		Peers:         slices.Concat(membership.Peers, m.manifest.Nodes),
@@ -165,23 +165,23 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 			Logger:            config.Logger,
 			RequiresAllPeers:  isUnverified(),
 			HasLeftBeforeCopy: func(nodeID uint64) bool { return slices.Contains(replacedIDs, nodeID) && m.hasRunningSuccessor(nodeID) },
-			FindRoute:         m.directory.FindRoute,
-			ResolveAddress:    m.directory.ResolveAddress,
-			IsDrained:         func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING || isUnverified() },
-			OnRouteChange:     m.directory.InsertRoute,
+			FindRoute:         m.gossip.FindRoute,
+			ResolveAddress:    m.gossip.ResolveAddress,
+			IsDrained:         func() bool { return m.gossip.GetOwnMode() != wire.NodeMode_SERVING || isUnverified() },
+			OnRouteChange:     m.gossip.InsertRoute,
 			OnFailure:         i.fail,
 		},
 		IsFirstStart:      i.isFirstStart,
 		Payloads:          i.payloads,
-		Routes:            m.directory,
+		Routes:            m.gossip,
 		Router:            m.router,
 		RevokeDelegation:  m.revoker.Revoke,
 		SplitBytes:        config.SplitBytes,
 		MaxReadCacheBytes: config.MaxReadCacheBytes,
-		FindPeerUsage:     m.directory.FindUsage,
-		FindReportedUsage: m.directory.FindReportedUsage,
-		HasLiveMajority:   m.directory.HasLiveMajority,
-		GetClusterSpace:   m.directory.GetSpace,
+		FindPeerUsage:     m.gossip.FindUsage,
+		FindReportedUsage: m.gossip.FindReportedUsage,
+		HasLiveMajority:   m.gossip.HasLiveMajority,
+		GetClusterSpace:   m.gossip.GetSpace,
 		CheckServing:      i.identity.CheckActive,
 	})
 	if err != nil {
@@ -190,12 +190,12 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		return err
 	}
 	for _, replica := range m.store.GetHost().ListReplicas() {
-		m.directory.InsertRoute(replica.GetRoute())
+		m.gossip.InsertRoute(replica.GetRoute())
 	}
-	m.placementMetrics = placement.RegisterHandlers(i.server, i.client, m.store, m.directory)
+	m.placementMetrics = placement.RegisterHandlers(i.server, i.client, m.store, m.gossip)
 	lifecycle.RegisterHandlers(i.server, lifecycle.ServiceConfig{
 		NodeID:         i.self.NodeId,
-		Directory:      m.directory,
+		Directory:      m.gossip,
 		Host:           m.store.GetHost(),
 		Client:         i.client,
 		Logger:         config.Logger,
@@ -203,32 +203,32 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		HasBacklog:     m.store.GetPayloadServer().HasBacklog,
 		RequestRestart: config.OnRestartRequest,
 		ListSnapshots:  namedsnapshot.NewCatalog(m.router).List,
-		SalvageKeys: func(ctx context.Context, descriptor *wire.RangeDescriptor) error {
-			return m.store.GetPayloadServer().SalvageKeys(ctx, m.router, descriptor)
+		RebuildKeys: func(ctx context.Context, descriptor *wire.RangeDescriptor) error {
+			return m.store.GetPayloadServer().RebuildKeys(ctx, m.router, descriptor)
 		},
 	})
-	i.member.Store(m)
+	i.services.Store(m)
 	i.startBackgroundTasks(m)
 	config.Logger.Info("serving", "cluster", ID(m.manifest.ClusterId), "node", ID(i.self.NodeId), "address", i.self.Address)
 	return nil
 }
 
-func (i *instance) startBackgroundTasks(m *member) {
+func (i *instance) startBackgroundTasks(m *services) {
 	i.tasks.Go(func() {
 		if i.identity.IsRestoring() {
-			i.greetMembers() // A store that does not belong to the backup must be fenced before it spreads its routes.
+			i.greetClusterNodes() // A store that does not belong to the backup must be fenced before it spreads its routes.
 		}
-		m.directory.Run(i.lifetime)
+		m.gossip.Run(i.lifetime)
 	})
 	i.tasks.Go(func() {
-		m.directory.RunPressureReports(i.lifetime, m.store.GetPayloadServer().GetReceiver().GetPressure)
+		m.gossip.RunPressureReports(i.lifetime, m.store.GetPayloadServer().GetReceiver().GetPressure)
 	})
 	i.tasks.Go(func() { i.runVerification(m) })
-	i.tasks.Go(func() { i.failOnDeclaredLoss(m.directory) })
+	i.tasks.Go(func() { i.failOnDeclaredLoss(m.gossip) })
 	i.tasks.Go(func() { i.deleteStaleStores(m) })
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
 	if !i.config.DisablesPlacement {
-		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.directory, Coding: getCoding(m.manifest), Client: i.client, Logger: i.config.Logger}
+		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.gossip, Coding: getCoding(m.manifest), Client: i.client, Logger: i.config.Logger}
 		config.Merges = placement.MergePolicy{
 			SplitBytes: cmp.Or(i.config.SplitBytes, kvserver.DefaultSplitBytes), Delay: cmp.Or(i.config.MergeDelay, placement.DefaultMergeDelay), InitialRanges: m.manifest.Ranges,
 		}
@@ -236,7 +236,7 @@ func (i *instance) startBackgroundTasks(m *member) {
 	}
 	if !i.config.DisablesMaintenance {
 		config := maintenance.Config{
-			KV: m.router, ScanMarks: m.store.ScanMarks, ListLedRanges: m.listLedRanges, CanCopyChunks: m.directory.CanCopyChunks,
+			KV: m.router, ScanMarks: m.store.ScanMarks, ListLedRanges: m.listLedRanges, CanCopyChunks: m.gossip.CanCopyChunks,
 			Metrics: &m.maintenanceMetrics, Logger: i.config.Logger,
 		}
 		i.tasks.Go(func() { maintenance.Run(i.lifetime, config) })
@@ -246,7 +246,7 @@ func (i *instance) startBackgroundTasks(m *member) {
 	}
 }
 
-func (m *member) isNodeLive(nodeID uint64) bool {
-	peer, isKnown := m.directory.FindMember(nodeID)
+func (m *services) isNodeLive(nodeID uint64) bool {
+	peer, isKnown := m.gossip.FindNode(nodeID)
 	return isKnown && peer.Liveness == gossip.Live
 }

@@ -26,8 +26,8 @@ const snapshotBytesPerSecond = 256 << 20
 // one has lacked space. Several that each fit would otherwise keep refusing each other.
 const serialSnapshotDuration = time.Minute
 
-// snapshotReceiver stages and installs the snapshots of all replicas of a node.
-type snapshotReceiver struct {
+// raftSnapshotReceiver stages and installs the snapshots of all replicas of a node.
+type raftSnapshotReceiver struct {
 	host    *Host
 	slots   *semaphore.Weighted
 	limiter *rate.Limiter
@@ -37,13 +37,13 @@ type snapshotReceiver struct {
 	refusalTime atomic.Pointer[time.Time]
 }
 
-func newSnapshotReceiver(host *Host) *snapshotReceiver {
-	return &snapshotReceiver{host: host, slots: semaphore.NewWeighted(maxSnapshotCount), limiter: rate.NewLimiter(snapshotBytesPerSecond, rpc.MaxMessageBytes)}
+func newRaftSnapshotReceiver(host *Host) *raftSnapshotReceiver {
+	return &raftSnapshotReceiver{host: host, slots: semaphore.NewWeighted(maxSnapshotCount), limiter: rate.NewLimiter(snapshotBytesPerSecond, rpc.MaxMessageBytes)}
 }
 
 // handleSnapshotOffer stages a snapshot beside the replica's state, which stays
 // intact and keeps voting, and then lets Raft decide whether to install it.
-func (s *snapshotReceiver) handleSnapshotOffer(ctx context.Context, offer *wire.RaftSnapshotOffer, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (s *raftSnapshotReceiver) handleSnapshotOffer(ctx context.Context, offer *wire.RaftSnapshotOffer, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	if err := s.validateOffer(offer.Message); err != nil {
 		return nil, nil, err
 	}
@@ -57,7 +57,7 @@ func (s *snapshotReceiver) handleSnapshotOffer(ctx context.Context, offer *wire.
 	return nil, nil, s.receiveSnapshot(ctx, offer)
 }
 
-func (s *snapshotReceiver) validateOffer(message *wire.RaftMessage) error {
+func (s *raftSnapshotReceiver) validateOffer(message *wire.RaftMessage) error {
 	if err := errors.Join(validateAddressing(message), validateDescriptor(message.GetRange()), wire.CheckKnown(message.GetRange())); err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (s *snapshotReceiver) validateOffer(message *wire.RaftMessage) error {
 	return nil
 }
 
-func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
+func (s *raftSnapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
 	message := offer.Message
 	slotCount := int64(1)
 	if refusalTime := s.refusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < serialSnapshotDuration {
@@ -116,7 +116,7 @@ func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.Raft
 }
 
 // runWithReplica calls action with the receiver of message locked. An error of action stops the host.
-func (s *snapshotReceiver) runWithReplica(message *wire.RaftMessage, action func(*Replica) error) error {
+func (s *raftSnapshotReceiver) runWithReplica(message *wire.RaftMessage, action func(*Replica) error) error {
 	r := s.host.lockReplica(message.RangeId, message.ToReplicaId)
 	if r == nil {
 		return fmt.Errorf("%w: replica %d of range %x", ErrReplicaRemoved, message.ToReplicaId, message.RangeId)
@@ -137,7 +137,7 @@ func (s *snapshotReceiver) runWithReplica(message *wire.RaftMessage, action func
 	return err
 }
 
-func (s *snapshotReceiver) stepSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
+func (s *raftSnapshotReceiver) stepSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
 	if err := r.drainReady(); err != nil || r.isShutDown {
 		return err
 	}
@@ -160,7 +160,7 @@ func (s *snapshotReceiver) stepSnapshot(r *Replica, offer *wire.RaftSnapshotOffe
 }
 
 // installSnapshot replaces the state and the log.
-func (s *snapshotReceiver) installSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
+func (s *raftSnapshotReceiver) installSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
 	return s.installRows(r, offer, func(batch *engine.Batch) error {
 		return errors.Join(r.log.Reset(batch, offer.Message.Index, offer.Message.LogTerm), r.writeHardState(batch))
 	})
@@ -168,7 +168,7 @@ func (s *snapshotReceiver) installSnapshot(r *Replica, offer *wire.RaftSnapshotO
 
 // installRows replaces the state, and the replicas that have missed a merge, by the staged rows.
 // The first batch is the commit point: after a crash, the next start moves the remaining rows.
-func (s *snapshotReceiver) installRows(r *Replica, offer *wire.RaftSnapshotOffer, writeRaftState func(*engine.Batch) error) error {
+func (s *raftSnapshotReceiver) installRows(r *Replica, offer *wire.RaftSnapshotOffer, writeRaftState func(*engine.Batch) error) error {
 	message := offer.Message
 	merged := s.host.replicas.listOverlapping(message.Range) // runWithMergedReplicas has locked them.
 	if merged.shutDown(); len(merged) > 0 {

@@ -9,13 +9,13 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// waitForWitnesses returns once the peers that can have seen writes which a copied disk lacks have confirmed
+// waitForPeerConfirmation returns once the peers that can have seen writes which a copied disk lacks have confirmed
 // it and reported their logs, or the host has stopped.
 //
 // Those of the stored descriptors suffice. So do the current ones, which matters if one of the former has left for good:
 // the change that removed it was committed either by this node, whose counter the new voters then saw, or by
 // a majority of the others, one of which passed on every entry.
-func (h *Host) waitForWitnesses() {
+func (h *Host) waitForPeerConfirmation() {
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	ctx, cancel := context.WithCancel(h.ctx)
@@ -26,7 +26,7 @@ func (h *Host) waitForWitnesses() {
 		return !p.hasReportedPositions.Load() && (h.config.HasLeftBeforeCopy == nil || !h.config.HasLeftBeforeCopy(p.nodeID))
 	}
 	for {
-		current := h.listCurrentWitnesses()
+		current := h.listCurrentPeers()
 		for _, p := range slices.Concat(stored, current) {
 			if !isFetching[p] {
 				isFetching[p] = true
@@ -39,8 +39,8 @@ func (h *Host) waitForWitnesses() {
 	}
 }
 
-// listCurrentWitnesses returns the other members of the newest known descriptors of the local replicas, if they exchange heartbeats with this node.
-func (h *Host) listCurrentWitnesses() (witnesses []*peer) {
+// listCurrentPeers returns the other members of the newest known descriptors of the local replicas, if they exchange heartbeats with this node.
+func (h *Host) listCurrentPeers() (peers []*peer) {
 	isListed := map[uint64]bool{h.config.NodeID: true}
 	for _, replica := range h.ListReplicas() {
 		local := replica.GetDescriptor()
@@ -49,13 +49,13 @@ func (h *Host) listCurrentWitnesses() (witnesses []*peer) {
 			for _, member := range newest.Replicas {
 				isPeer := local.FindReplica(member.NodeId) != nil || isVoter(member) && newest.FindReplica(h.config.NodeID) != nil
 				if isPeer && !isListed[member.NodeId] {
-					isListed[member.NodeId], witnesses = true, append(witnesses, h.getPeer(member.NodeId))
+					isListed[member.NodeId], peers = true, append(peers, h.getPeer(member.NodeId))
 				}
 			}
 			group, isLast = newest.LastGroup+1, newest.LastGroup >= local.LastGroup
 		}
 	}
-	return witnesses
+	return peers
 }
 
 // findNewestDescriptor returns local, or a later descriptor of group. A recovered range says nothing about the entries of local.

@@ -31,7 +31,7 @@ const (
 
 // testNode is a directory on its own endpoint. savedPeers and usedBytes survive a restart.
 type testNode struct {
-	*Directory
+	*Cache
 	id             uint64
 	clusterID      uint64
 	address        string
@@ -57,7 +57,7 @@ func startNetwork(t *testing.T, nodeCount int) *testNetwork {
 		n.nodes = append(n.nodes, &testNode{id: n.random.Uint64(), clusterID: testClusterID, address: fmt.Sprint("node", index)})
 		n.startNode(n.nodes[index], "node0")
 	}
-	n.waitForAll(n.nodes, func(node *testNode) bool { return node.countMembers(Live) == nodeCount })
+	n.waitForAll(n.nodes, func(node *testNode) bool { return node.countNodes(Live) == nodeCount })
 	return n
 }
 
@@ -88,7 +88,7 @@ func (n *testNetwork) startNode(node *testNode, seedAddresses ...string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
 	task.Go(func() { started.Run(ctx) })
-	node.Directory, node.stop = started, sync.OnceFunc(func() {
+	node.Cache, node.stop = started, sync.OnceFunc(func() {
 		cancel()
 		task.Wait()
 		server.Close()
@@ -110,13 +110,13 @@ func (n *testNetwork) waitForAll(nodes []*testNode, condition func(*testNode) bo
 	return time.Since(startTime)
 }
 
-func (node *testNode) countMembers(liveness Liveness) (memberCount int) {
-	for _, member := range node.listUnorderedMembers() {
-		if member.Liveness == liveness {
-			memberCount++
+func (node *testNode) countNodes(liveness Liveness) (nodeCount int) {
+	for _, peer := range node.listUnorderedNodes() {
+		if peer.Liveness == liveness {
+			nodeCount++
 		}
 	}
-	return memberCount
+	return nodeCount
 }
 
 // insertRoutes divides all groups into routeCount ranges, and reports each on the node that holds it.
@@ -193,7 +193,7 @@ func TestSpaceIsFreshAndOmitsDeadNodes(t *testing.T) {
 		assert.Less(t, n.waitForAll(n.nodes, func(node *testNode) bool { return node.GetSpace().UsedBytes == 5<<20 }), time.Second)
 
 		n.Isolate("node8")
-		n.waitForAll(n.nodes[:8], func(node *testNode) bool { return node.countMembers(Unreachable) == 1 })
+		n.waitForAll(n.nodes[:8], func(node *testNode) bool { return node.countNodes(Unreachable) == 1 })
 		space := n.nodes[0].GetSpace()
 		assert.Equal(t, []uint64{8 << 30, 0}, []uint64{space.CapacityBytes, space.UsedBytes})
 	})
@@ -203,11 +203,11 @@ func TestNodeIsLostAfterTheTimeoutAndLiveWhenItReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := startNetwork(t, 5)
 		n.nodes[4].stop()
-		assert.GreaterOrEqual(t, n.waitForAll(n.nodes[:4], func(node *testNode) bool { return node.countMembers(Lost) == 1 }), testLossTimeout)
+		assert.GreaterOrEqual(t, n.waitForAll(n.nodes[:4], func(node *testNode) bool { return node.countNodes(Lost) == 1 }), testLossTimeout)
 
 		n.nodes[4].address = "moved"
 		n.startNode(n.nodes[4])
-		n.waitForAll(n.nodes, func(node *testNode) bool { return node.countMembers(Live) == 5 })
+		n.waitForAll(n.nodes, func(node *testNode) bool { return node.countNodes(Live) == 5 })
 		address, _ := n.nodes[0].ResolveAddress(n.nodes[4].id)
 		assert.Equal(t, "moved", address)
 	})
@@ -221,8 +221,8 @@ func TestNodeIsLostAtOnceWhenAnotherTakesItsAddress(t *testing.T) {
 		n.nodes[4] = &testNode{id: n.random.Uint64(), clusterID: testClusterID, address: replaced.address}
 		n.startNode(n.nodes[4], "node0")
 		assert.Less(t, n.waitForAll(n.nodes, func(node *testNode) bool {
-			member, isKnown := node.FindMember(replaced.id)
-			return isKnown && member.Liveness == Lost && node.GetSpace().CapacityBytes == 5<<30
+			peer, isKnown := node.FindNode(replaced.id)
+			return isKnown && peer.Liveness == Lost && node.GetSpace().CapacityBytes == 5<<30
 		}), 3*time.Second)
 	})
 }
@@ -233,8 +233,8 @@ func TestNodeSupersedesItsRecordFromAStartWithALaterClock(t *testing.T) {
 		old := &wire.NodeRecord{NodeId: n.nodes[3].id, Version: math.MaxInt64, Address: "previous"}
 		n.nodes[0].mergeChanges(&wire.GossipChanges{Nodes: []*wire.NodeRecord{old}}, 0)
 		n.waitForAll(n.nodes, func(node *testNode) bool {
-			member, _ := node.FindMember(old.NodeId)
-			return member.Record.Version > old.Version && member.Record.Address == "node3"
+			peer, _ := node.FindNode(old.NodeId)
+			return peer.Record.Version > old.Version && peer.Record.Address == "node3"
 		})
 	})
 }
@@ -252,11 +252,11 @@ func TestPartitionHealsWithoutSeeds(t *testing.T) {
 		}
 		n.Partition(addresses[:5], addresses[5:])
 		n.insertRoutes(12)
-		n.waitForAll(n.nodes[:5], func(node *testNode) bool { return node.countMembers(Lost) == 7 && hasRouteCount(5)(node) })
-		n.waitForAll(n.nodes[5:], func(node *testNode) bool { return node.countMembers(Lost) == 5 && hasRouteCount(7)(node) })
+		n.waitForAll(n.nodes[:5], func(node *testNode) bool { return node.countNodes(Lost) == 7 && hasRouteCount(5)(node) })
+		n.waitForAll(n.nodes[5:], func(node *testNode) bool { return node.countNodes(Lost) == 5 && hasRouteCount(7)(node) })
 
 		n.Heal()
-		n.waitForAll(n.nodes, func(node *testNode) bool { return node.countMembers(Live) == 12 && hasRouteCount(12)(node) })
+		n.waitForAll(n.nodes, func(node *testNode) bool { return node.countNodes(Live) == 12 && hasRouteCount(12)(node) })
 	})
 }
 
@@ -266,7 +266,7 @@ func TestOneBrokenLinkMakesNoNodeUnreachableForTheOthers(t *testing.T) {
 		n.Block("node0", "node1")
 		for range 600 {
 			time.Sleep(100 * time.Millisecond)
-			require.Equal(t, 4, n.nodes[2].countMembers(Live))
+			require.Equal(t, 4, n.nodes[2].countNodes(Live))
 		}
 	})
 }
@@ -279,8 +279,8 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 		_, err := foreign.callGossip(t.Context(), &wire.NodeRecord{Address: "node0"}, &wire.GossipRequest{})
 		require.ErrorContains(t, err, "belongs to cluster 0000000000000007")
 		time.Sleep(5 * time.Second)
-		assert.Len(t, n.nodes[0].ListMembers(), 3)
-		assert.Len(t, foreign.ListMembers(), 1)
+		assert.Len(t, n.nodes[0].ListNodes(), 3)
+		assert.Len(t, foreign.ListNodes(), 1)
 	})
 }
 
@@ -320,8 +320,8 @@ func TestCostAtScale(t *testing.T) {
 		n.Isolate(n.nodes[1].address)
 		survivors := slices.Delete(slices.Clone(n.nodes), 1, 2)
 		failureDelay := n.waitForAll(survivors, func(node *testNode) bool {
-			member, _ := node.FindMember(n.nodes[1].id)
-			return member.Liveness == Unreachable
+			peer, _ := node.FindNode(n.nodes[1].id)
+			return peer.Liveness == Unreachable
 		})
 
 		t.Logf("%d nodes: %d B per node and route to fill, %d B/s per idle node, %v for a route change, %v for a failure",
@@ -329,7 +329,7 @@ func TestCostAtScale(t *testing.T) {
 		assert.Less(t, idleBytes, int64(1000))
 		assert.Less(t, routeDelay, 500*time.Millisecond)
 		assert.Less(t, failureDelay, 5*time.Second)
-		assert.Equal(t, nodeCount-1, survivors[0].countMembers(Live))
+		assert.Equal(t, nodeCount-1, survivors[0].countNodes(Live))
 	})
 }
 
@@ -344,7 +344,7 @@ func TestFreedNodeIsNotFullBeforeItsRecordSpreads(t *testing.T) {
 		follower.availableBytes.Store(1 << 20)
 		usage, _ = leader.FindUsage(t.Context(), follower.id, 0)
 		assert.EqualValues(t, 1<<20, usage.AvailableBytes)
-		member, _ := leader.FindMember(follower.id)
-		assert.Zero(t, member.Record.AvailableBytes, "available bytes in the cached record")
+		node, _ := leader.FindNode(follower.id)
+		assert.Zero(t, node.Record.AvailableBytes, "available bytes in the cached record")
 	})
 }

@@ -15,17 +15,17 @@ import (
 // Earlier proposers are rows of engine.TableProposer.
 const maxProposerCount = 8
 
-// history publishes wire.RangeState.Proposers to callers that do not hold the replica's lock.
+// proposerTable publishes wire.RangeState.Proposers to callers that do not hold the replica's lock.
 //
 // A range that is restored from a backup counts the same commands, terms and
 // indexes again, but never under the same proposer, whose ID ends with its process.
-type history struct {
+type proposerTable struct {
 	mutex sync.Mutex
 	// proposers is in order of sequence.
 	proposers []*wire.Proposer
 }
 
-func (h *history) load(state *wire.RangeState) {
+func (h *proposerTable) load(state *wire.RangeState) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.proposers = state.Proposers
@@ -33,7 +33,7 @@ func (h *history) load(state *wire.RangeState) {
 
 // countCommand records a command of proposerID in state. The commands of a recovery, and of wire version 2, have none.
 // It returns the proposers that have left state.
-func (h *history) countCommand(state *wire.RangeState, proposerID uint64) (evicted []*wire.Proposer) {
+func (h *proposerTable) countCommand(state *wire.RangeState, proposerID uint64) (evicted []*wire.Proposer) {
 	if proposerID == 0 {
 		return nil
 	}
@@ -69,7 +69,7 @@ func (m *Machine) PrepareSplit(batch *engine.Batch, right *wire.RangeDescriptor)
 }
 
 // getLastProposer requires mutex.
-func (h *history) getLastProposer() *wire.Proposer {
+func (h *proposerTable) getLastProposer() *wire.Proposer {
 	if len(h.proposers) == 0 {
 		return nil
 	}
@@ -78,16 +78,16 @@ func (h *history) getLastProposer() *wire.Proposer {
 
 // GetLastCommand identifies the last applied command, or returns nil. It needs no lock.
 func (m *Machine) GetLastCommand() *wire.Proposer {
-	m.history.mutex.Lock()
-	defer m.history.mutex.Unlock()
-	return m.history.getLastProposer().CloneVT()
+	m.proposerTable.mutex.Lock()
+	defer m.proposerTable.mutex.Unlock()
+	return m.proposerTable.getLastProposer().CloneVT()
 }
 
 // HasRecentCommand is HasCommand for the most recent proposers. It needs no lock.
 func (m *Machine) HasRecentCommand(command *wire.Proposer) bool {
-	m.history.mutex.Lock()
-	defer m.history.mutex.Unlock()
-	return slices.ContainsFunc(m.history.proposers, func(proposer *wire.Proposer) bool {
+	m.proposerTable.mutex.Lock()
+	defer m.proposerTable.mutex.Unlock()
+	return slices.ContainsFunc(m.proposerTable.proposers, func(proposer *wire.Proposer) bool {
 		return proposer.Id == command.GetId() && command.GetSequence() <= proposer.Sequence
 	})
 }

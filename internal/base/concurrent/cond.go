@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-// Condition is a sync.Cond whose waits can be canceled. One mutex must be held during each call. The zero value is ready.
-type Condition struct {
+// Cond is a sync.Cond whose waits can be canceled. One mutex must be held during each call. The zero value is ready.
+type Cond struct {
 	// changed is nil while nobody waits.
 	changed chan struct{}
 }
 
 // Broadcast ends all waits.
-func (c *Condition) Broadcast() {
+func (c *Cond) Broadcast() {
 	if c.changed != nil {
 		close(c.changed)
 		c.changed = nil
@@ -21,16 +21,16 @@ func (c *Condition) Broadcast() {
 }
 
 // Wait releases mutex until the next Broadcast or the end of ctx, and returns the error of ctx.
-func (c *Condition) Wait(ctx context.Context, mutex sync.Locker) error {
+func (c *Cond) Wait(ctx context.Context, mutex sync.Locker) error {
 	return c.waitUntil(ctx, mutex, nil)
 }
 
 // WaitAtMost is Wait with a timeout, which is no error.
-func (c *Condition) WaitAtMost(ctx context.Context, mutex sync.Locker, timeout time.Duration) error {
+func (c *Cond) WaitAtMost(ctx context.Context, mutex sync.Locker, timeout time.Duration) error {
 	return c.waitUntil(ctx, mutex, time.After(timeout))
 }
 
-func (c *Condition) waitUntil(ctx context.Context, mutex sync.Locker, timeout <-chan time.Time) error {
+func (c *Cond) waitUntil(ctx context.Context, mutex sync.Locker, timeout <-chan time.Time) error {
 	if c.changed == nil {
 		c.changed = make(chan struct{})
 	}

@@ -42,8 +42,8 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Directory is one node's cache of the cluster. Only DeclareLost and FindUsage block.
-type Directory struct {
+// Cache is one node's cache of the cluster. Only DeclareLost and FindUsage block.
+type Cache struct {
 	config    Config
 	nodeID    uint64
 	sessionID uint64
@@ -65,8 +65,8 @@ type Directory struct {
 	// missedRecovery is the range that made HasMissedRecovery true, or nil.
 	missedRecovery atomic.Pointer[wire.RangeDescriptor]
 
-	mutex   sync.RWMutex
-	members map[uint64]memberEntry
+	mutex sync.RWMutex
+	nodes map[uint64]nodeEntry
 	// answeringCounts counts, by address, the members for which isAnswering holds.
 	answeringCounts map[string]int
 	routes          *routing.Table
@@ -76,15 +76,15 @@ type Directory struct {
 }
 
 // New returns a directory and registers its handlers. It learns nothing by itself until Run.
-func New(config Config) *Directory {
-	d := &Directory{
+func New(config Config) *Cache {
+	d := &Cache{
 		config:          config,
 		nodeID:          config.Self.NodeId,
 		sessionID:       rand.Uint64() | 1,
 		topologySignal:  make(chan struct{}, 1),
 		addressSignal:   make(chan struct{}, 1),
 		lossSignal:      make(chan struct{}, 1),
-		members:         map[uint64]memberEntry{},
+		nodes:           map[uint64]nodeEntry{},
 		answeringCounts: map[string]int{},
 		routes:          routing.NewTable(),
 		log:             newChangeLog(),
@@ -104,7 +104,7 @@ func New(config Config) *Directory {
 }
 
 // Run gossips until ctx ends.
-func (d *Directory) Run(ctx context.Context) {
+func (d *Cache) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.runUsageReports(ctx) })
 	tasks.Go(func() { d.runProbes(ctx) })
@@ -113,7 +113,7 @@ func (d *Directory) Run(ctx context.Context) {
 	tasks.Wait()
 }
 
-func (d *Directory) runPeerSaves(ctx context.Context) {
+func (d *Cache) runPeerSaves(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -126,24 +126,24 @@ func (d *Directory) runPeerSaves(ctx context.Context) {
 	}
 }
 
-func (d *Directory) savePeers() error {
+func (d *Cache) savePeers() error {
 	d.saveMutex.Lock()
 	defer d.saveMutex.Unlock()
 	return d.config.SavePeers(d.ListPeers())
 }
 
 // InsertRoute publishes route if it is newer than the cached ones. The caller must not modify it afterwards.
-func (d *Directory) InsertRoute(route *wire.Route) {
+func (d *Cache) InsertRoute(route *wire.Route) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.mergeRouteLocked(route, 0)
 }
 
 // FindRoute returns the cached route of the range that contains group, or nil.
-func (d *Directory) FindRoute(group uint64) *wire.Route { return d.routes.Find(group) }
+func (d *Cache) FindRoute(group uint64) *wire.Route { return d.routes.Find(group) }
 
 // ListRoutes returns every cached route in group order. The routes are immutable.
-func (d *Directory) ListRoutes() []*wire.Route {
+func (d *Cache) ListRoutes() []*wire.Route {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	var routes []*wire.Route
@@ -154,14 +154,14 @@ func (d *Directory) ListRoutes() []*wire.Route {
 	return routes
 }
 
-func (d *Directory) mergeRouteLocked(route *wire.Route, sourceSessionID uint64) {
+func (d *Cache) mergeRouteLocked(route *wire.Route, sourceSessionID uint64) {
 	descriptor := route.GetRange()
 	if descriptor != nil && descriptor.FirstGroup <= descriptor.LastGroup && d.routes.Insert(route) {
 		d.appendChangeLocked(change{route: route, sourceSessionID: sourceSessionID})
 	}
 }
 
-func (d *Directory) mergeChanges(changes *wire.GossipChanges, sourceSessionID uint64) {
+func (d *Cache) mergeChanges(changes *wire.GossipChanges, sourceSessionID uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, record := range changes.GetNodes() {
@@ -172,7 +172,7 @@ func (d *Directory) mergeChanges(changes *wire.GossipChanges, sourceSessionID ui
 	}
 }
 
-func (d *Directory) appendChangeLocked(entry change) {
+func (d *Cache) appendChangeLocked(entry change) {
 	d.log.appendChange(entry)
 	for _, partner := range d.partners {
 		signal(partner.changeSignal)
@@ -188,4 +188,4 @@ func signal(channel chan<- struct{}) {
 }
 
 // SetInodeCount sets the wire.FileSpace.InodeCount that this node reports to clients.
-func (d *Directory) SetInodeCount(inodeCount uint64) { d.inodeCount.Store(inodeCount) }
+func (d *Cache) SetInodeCount(inodeCount uint64) { d.inodeCount.Store(inodeCount) }

@@ -22,8 +22,8 @@ func isPermanent(err error) bool {
 	return errors.Is(err, rpc.ErrRevoked) || errors.Is(err, rpc.ErrClosed) || errors.Is(err, ErrStateLost)
 }
 
-// observedHistory holds the last command that the client has seen of each interval of groups. A nil one records nothing.
-type observedHistory struct {
+// restoreDetector holds the last command that the client has seen of each interval of groups. A nil one records nothing.
+type restoreDetector struct {
 	// failure is an ErrStateLost.
 	failure atomic.Pointer[error]
 
@@ -38,11 +38,11 @@ type observedInterval struct {
 	command *wire.AppliedCommand
 }
 
-func newObservedHistory() *observedHistory {
-	return &observedHistory{intervals: []observedInterval{{}}}
+func newRestoreDetector() *restoreDetector {
+	return &restoreDetector{intervals: []observedInterval{{}}}
 }
 
-func (h *observedHistory) getFailure() error {
+func (h *restoreDetector) getFailure() error {
 	if h == nil || h.failure.Load() == nil {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (h *observedHistory) getFailure() error {
 }
 
 // prepareRequest sets request.ObservedCommand, or returns ErrStateLost.
-func (h *observedHistory) prepareRequest(request *wire.RangeRequest) error {
+func (h *restoreDetector) prepareRequest(request *wire.RangeRequest) error {
 	if err := h.getFailure(); err != nil || h == nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (h *observedHistory) prepareRequest(request *wire.RangeRequest) error {
 }
 
 // observeResponse returns ErrStateLost if the node at address has refused the observed command.
-func (h *observedHistory) observeResponse(address string, response *wire.RangeResponse) error {
+func (h *restoreDetector) observeResponse(address string, response *wire.RangeResponse) error {
 	if h == nil {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (h *observedHistory) observeResponse(address string, response *wire.RangeRe
 	return nil
 }
 
-func (h *observedHistory) recordCommand(command *wire.AppliedCommand) {
+func (h *restoreDetector) recordCommand(command *wire.AppliedCommand) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if command.LastGroup != math.MaxUint64 {
@@ -90,7 +90,7 @@ func (h *observedHistory) recordCommand(command *wire.AppliedCommand) {
 }
 
 // findIndex returns the index of the interval that contains group.
-func (h *observedHistory) findIndex(group uint64) int {
+func (h *restoreDetector) findIndex(group uint64) int {
 	index, isFirstGroup := slices.BinarySearchFunc(h.intervals, group, func(interval observedInterval, group uint64) int { return cmp.Compare(interval.firstGroup, group) })
 	if isFirstGroup {
 		return index
@@ -99,7 +99,7 @@ func (h *observedHistory) findIndex(group uint64) int {
 }
 
 // splitAt makes group the first one of an interval, and returns its index.
-func (h *observedHistory) splitAt(group uint64) int {
+func (h *restoreDetector) splitAt(group uint64) int {
 	index := h.findIndex(group)
 	if h.intervals[index].firstGroup != group {
 		h.intervals = slices.Insert(h.intervals, index+1, observedInterval{group, h.intervals[index].command})

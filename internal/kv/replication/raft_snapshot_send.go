@@ -27,8 +27,8 @@ const (
 	snapshotRetryDelay = 200 * time.Millisecond
 )
 
-// snapshotSender offers the snapshots of all ranges that a node leads, and serves their pages.
-type snapshotSender struct {
+// raftSnapshotSender offers the snapshots of all ranges that a node leads, and serves their pages.
+type raftSnapshotSender struct {
 	host  *Host
 	slots *semaphore.Weighted
 	// lastProgress is that of the last snapshot that got a slot.
@@ -36,21 +36,21 @@ type snapshotSender struct {
 
 	// mutex is held for reading while a page is read from a source.
 	mutex   sync.RWMutex
-	sources map[uint64]*snapshotSource
+	sources map[uint64]*raftSnapshotSource
 }
 
-func newSnapshotSender(host *Host) *snapshotSender {
-	return &snapshotSender{host: host, slots: semaphore.NewWeighted(maxSnapshotCount), sources: map[uint64]*snapshotSource{}}
+func newRaftSnapshotSender(host *Host) *raftSnapshotSender {
+	return &raftSnapshotSender{host: host, slots: semaphore.NewWeighted(maxSnapshotCount), sources: map[uint64]*raftSnapshotSource{}}
 }
 
-// snapshotSource is a range's state at one applied index.
-type snapshotSource struct {
+// raftSnapshotSource is a range's state at one applied index.
+type raftSnapshotSource struct {
 	offer *wire.RaftSnapshotOffer
 	rows  *engine.Snapshot
 }
 
 // startSnapshot answers Raft's request for a snapshot to the member replicaID.
-func (s *snapshotSender) startSnapshot(r *Replica, replicaID uint64) {
+func (s *raftSnapshotSender) startSnapshot(r *Replica, replicaID uint64) {
 	l := r.leader
 	if l == nil || l.getMember(replicaID).cancelSnapshot != nil {
 		return
@@ -80,7 +80,7 @@ func (s *snapshotSender) startSnapshot(r *Replica, replicaID uint64) {
 	})
 }
 
-func (s *snapshotSender) sendSnapshot(ctx context.Context, r *Replica, l *leaderState, replicaID uint64) error {
+func (s *raftSnapshotSender) sendSnapshot(ctx context.Context, r *Replica, l *leaderState, replicaID uint64) error {
 	h := s.host
 	ctx, progress := clock.WithCallProgress(ctx)
 	r.snapshotProgress.Store(progress)
@@ -100,7 +100,7 @@ func (s *snapshotSender) sendSnapshot(ctx context.Context, r *Replica, l *leader
 	return h.callNode(ctx, source.offer.Message.ToNodeId, methodOfferSnapshot, source.offer, nil)
 }
 
-func captureSnapshot(r *Replica, l *leaderState, replicaID uint64) (*snapshotSource, error) {
+func captureSnapshot(r *Replica, l *leaderState, replicaID uint64) (*raftSnapshotSource, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.leader != l || r.LacksRows() || findMember(r.GetDescriptor(), replicaID) == nil {
@@ -114,26 +114,26 @@ func captureSnapshot(r *Replica, l *leaderState, replicaID uint64) (*snapshotSou
 	message.Term, message.Index, message.LogTerm = l.term, r.appliedIndex, appliedTerm
 	message.Range, message.TruncatedIndex = r.GetDescriptor(), r.log.GetTruncatedIndex()
 	l.getMember(replicaID).snapshotIndex = r.appliedIndex
-	return &snapshotSource{
+	return &raftSnapshotSource{
 		offer: &wire.RaftSnapshotOffer{Message: message, SnapshotId: generateID(), State: r.encodedState},
 		rows:  r.host.config.Engine.NewSnapshot(),
 	}, nil
 }
 
-func (s *snapshotSender) addSource(source *snapshotSource) {
+func (s *raftSnapshotSender) addSource(source *raftSnapshotSource) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sources[source.offer.SnapshotId] = source
 }
 
-func (s *snapshotSender) closeSource(source *snapshotSource) {
+func (s *raftSnapshotSender) closeSource(source *raftSnapshotSource) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.sources, source.offer.SnapshotId)
 	source.rows.Close()
 }
 
-func (s *snapshotSender) handleSnapshotPage(_ context.Context, request *wire.RaftSnapshotPageRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (s *raftSnapshotSender) handleSnapshotPage(_ context.Context, request *wire.RaftSnapshotPageRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	source := s.sources[request.SnapshotId]
@@ -145,7 +145,7 @@ func (s *snapshotSender) handleSnapshotPage(_ context.Context, request *wire.Raf
 }
 
 // readPage relies on storage.GroupTables being in key order.
-func (s *snapshotSource) readPage(startKey []byte) (*wire.RaftSnapshotPage, error) {
+func (s *raftSnapshotSource) readPage(startKey []byte) (*wire.RaftSnapshotPage, error) {
 	page, descriptor := &wire.RaftSnapshotPage{}, s.offer.Message.Range
 	var byteCount int
 	var err error

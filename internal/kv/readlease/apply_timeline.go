@@ -8,12 +8,12 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// applyTimeResolution is the most by which an ApplyHistory overestimates a recent time.
+// applyTimeResolution is the most by which an ApplyTimeline overestimates a recent time.
 const applyTimeResolution = 50 * time.Millisecond
 
-// ApplyHistory converts a timestamp of one replica to a time on the local monotonic clock by which the replica had
+// ApplyTimeline converts a timestamp of one replica to a time on the local monotonic clock by which the replica had
 // applied it. A timestamp alone bounds no lease, because it follows the wall clocks. It is safe for concurrent use.
-type ApplyHistory struct {
+type ApplyTimeline struct {
 	mutex sync.Mutex
 	// samples ascends by both fields. Its first element also stands for all earlier timestamps.
 	samples []applySample
@@ -25,7 +25,7 @@ type applySample struct {
 }
 
 // RecordApply records that the replica has applied every command up to timestamp.
-func (h *ApplyHistory) RecordApply(timestamp int64, now time.Duration) {
+func (h *ApplyTimeline) RecordApply(timestamp int64, now time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if lastIndex := len(h.samples) - 1; lastIndex >= 0 && h.samples[lastIndex].time/applyTimeResolution == now/applyTimeResolution {
@@ -38,14 +38,14 @@ func (h *ApplyHistory) RecordApply(timestamp int64, now time.Duration) {
 }
 
 // Reset precedes the replacement of the replica's state.
-func (h *ApplyHistory) Reset() {
+func (h *ApplyTimeline) Reset() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.samples = nil
 }
 
 // GetApplyTime returns a time at or after the apply of timestamp, which must have been applied by now.
-func (h *ApplyHistory) GetApplyTime(timestamp int64, now time.Duration) time.Duration {
+func (h *ApplyTimeline) GetApplyTime(timestamp int64, now time.Duration) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if index := slices.IndexFunc(h.samples, func(sample applySample) bool { return sample.timestamp >= timestamp }); index >= 0 {

@@ -20,44 +20,44 @@ type PayloadRedundancy struct {
 	MinSpareCount int `json:"min_spare_count"`
 }
 
-// payloadSurvey is the state of one SurveyPayloads.
-type payloadSurvey struct {
+// redundancyScan is the state of one MeasureRedundancy.
+type redundancyScan struct {
 	client *Client
 	mutex  sync.Mutex
 	result PayloadRedundancy
 }
 
-// SurveyPayloads asks the voters of every data range which payloads they store. It omits
+// MeasureRedundancy asks the voters of every data range which payloads they store. It omits
 // marked keys, whose bytes may be in flight. A node that does not answer counts as empty.
-func (c *Client) SurveyPayloads(ctx context.Context, concurrency int) (PayloadRedundancy, error) {
-	s := &payloadSurvey{client: c}
-	if err := c.kv.VisitRanges(ctx, wire.FirstCodedGroup, wire.FirstMetadataGroup-1, concurrency, s.surveyGroups); err != nil {
+func (c *Client) MeasureRedundancy(ctx context.Context, concurrency int) (PayloadRedundancy, error) {
+	s := &redundancyScan{client: c}
+	if err := c.kv.VisitRanges(ctx, wire.FirstCodedGroup, wire.FirstMetadataGroup-1, concurrency, s.scanGroups); err != nil {
 		return PayloadRedundancy{}, err
 	}
-	err := c.kv.VisitRanges(ctx, wire.FirstDataGroup, math.MaxUint64, concurrency, s.surveyGroups)
+	err := c.kv.VisitRanges(ctx, wire.FirstDataGroup, math.MaxUint64, concurrency, s.scanGroups)
 	return s.result, err
 }
 
-func (s *payloadSurvey) surveyGroups(ctx context.Context, firstGroup, lastGroup uint64) error {
+func (s *redundancyScan) scanGroups(ctx context.Context, firstGroup, lastGroup uint64) error {
 	var rows []*wire.Row
-	err := kvclient.VisitGroups(ctx, s.client.kv.Read, firstGroup, lastGroup, payloadclient.MaxSurveyCount, func(row *wire.Row) (err error) {
+	err := kvclient.VisitGroups(ctx, s.client.kv.Read, firstGroup, lastGroup, payloadclient.MaxInventoryCount, func(row *wire.Row) (err error) {
 		if row.Value.Payload != nil && !row.Value.IsMarked {
 			rows = append(rows, row)
 		}
-		if len(rows) == payloadclient.MaxSurveyCount {
-			rows, err = nil, s.surveyRows(ctx, rows)
+		if len(rows) == payloadclient.MaxInventoryCount {
+			rows, err = nil, s.scanRows(ctx, rows)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return s.surveyRows(ctx, rows)
+	return s.scanRows(ctx, rows)
 }
 
-// surveyRows reads each key and its route again after the survey, so that
+// scanRows reads each key and its route again after the inventory query, so that
 // a payload that was deleted or moved meanwhile does not count as incomplete.
-func (s *payloadSurvey) surveyRows(ctx context.Context, rows []*wire.Row) error {
+func (s *redundancyScan) scanRows(ctx context.Context, rows []*wire.Row) error {
 	c := s.client
 	ctx, cancel := context.WithTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()
@@ -92,7 +92,7 @@ func (s *payloadSurvey) surveyRows(ctx context.Context, rows []*wire.Row) error 
 }
 
 // countParts returns the number of voters that store their part of each row's payload.
-func (s *payloadSurvey) countParts(ctx context.Context, descriptor *wire.RangeDescriptor, rows []*wire.Row) (storedCounts []int, voterCount int) {
+func (s *redundancyScan) countParts(ctx context.Context, descriptor *wire.RangeDescriptor, rows []*wire.Row) (storedCounts []int, voterCount int) {
 	storedCounts = make([]int, len(rows))
 	for _, member := range descriptor.Replicas {
 		if member.Role == wire.ReplicaDescriptor_LEARNER || member.Role == wire.ReplicaDescriptor_OUTGOING_VOTER {
@@ -103,11 +103,11 @@ func (s *payloadSurvey) countParts(ctx context.Context, descriptor *wire.RangeDe
 		if !isKnown {
 			continue
 		}
-		request := &wire.SurveyPayloadsRequest{NodeId: member.NodeId}
+		request := &wire.PayloadInventoryRequest{NodeId: member.NodeId}
 		for _, row := range rows {
 			request.Parts = append(request.Parts, row.Value.Payload.GetStoredPart(member.Slot))
 		}
-		response, _ := payloadclient.Survey(ctx, s.client.router.RPC, address, request) // A node that does not answer counts as empty.
+		response, _ := payloadclient.QueryInventory(ctx, s.client.router.RPC, address, request) // A node that does not answer counts as empty.
 		for index, isStored := range response.GetIsStored() {
 			if isStored {
 				storedCounts[index]++
@@ -117,7 +117,7 @@ func (s *payloadSurvey) countParts(ctx context.Context, descriptor *wire.RangeDe
 	return storedCounts, voterCount
 }
 
-func (s *payloadSurvey) recordPayload(reference *wire.PayloadReference, storedCount, voterCount int) {
+func (s *redundancyScan) recordPayload(reference *wire.PayloadReference, storedCount, voterCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if spareCount := storedCount - reference.GetRequiredCount(); s.result.Count == 0 || spareCount < s.result.MinSpareCount {

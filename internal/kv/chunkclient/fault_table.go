@@ -13,8 +13,8 @@ const (
 	avoidancePeriod = 2 * time.Second
 )
 
-// faultHistory holds the last fault of one kind for each node. It is safe for concurrent use.
-type faultHistory struct {
+// faultTable holds the last fault of one kind for each node. It is safe for concurrent use.
+type faultTable struct {
 	// faults maps a node ID to its fault.
 	faults sync.Map
 }
@@ -24,7 +24,7 @@ type fault struct {
 	isRepeated bool
 }
 
-func (h *faultHistory) recordFault(nodeID uint64) {
+func (h *faultTable) recordFault(nodeID uint64) {
 	gap := maxFaultGap
 	if previous, exists := h.faults.Load(nodeID); exists {
 		gap = time.Since(previous.(fault).time)
@@ -34,7 +34,7 @@ func (h *faultHistory) recordFault(nodeID uint64) {
 	}
 }
 
-func (h *faultHistory) hasRepeatedFault(nodeID uint64) bool {
+func (h *faultTable) hasRepeatedFault(nodeID uint64) bool {
 	last, exists := h.faults.Load(nodeID)
 	return exists && last.(fault).isRepeated && time.Since(last.(fault).time) < avoidancePeriod
 }

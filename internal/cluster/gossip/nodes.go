@@ -37,23 +37,23 @@ func (l Liveness) String() string {
 	}
 }
 
-// Member is a node with its liveness. Record is immutable.
-type Member struct {
+// Node is a node with its liveness. Record is immutable.
+type Node struct {
 	Record   *wire.NodeRecord
 	Liveness Liveness
 }
 
 // ApplyResponder returns the liveness of m, given that the node responderID has just answered at its address, or none if that is 0.
 // Gossip learns of a replaced disk a moment after its new node answers, so whoever acts on a liveness applies such an answer first.
-func (m Member) ApplyResponder(responderID uint64) Liveness {
+func (m Node) ApplyResponder(responderID uint64) Liveness {
 	if responderID != 0 && responderID != m.Record.NodeId {
 		return Lost
 	}
 	return m.Liveness
 }
 
-// memberEntry is the cached state of one node.
-type memberEntry struct {
+// nodeEntry is the cached state of one node.
+type nodeEntry struct {
 	record *wire.NodeRecord
 	// changeTime is when record arrived.
 	changeTime time.Time
@@ -65,52 +65,52 @@ func isAnswering(record *wire.NodeRecord) bool {
 	return record.Version > 0 && !record.IsSuspected
 }
 
-// ListMembers returns every known node, this one included, in order of node ID.
-func (d *Directory) ListMembers() []Member {
-	members := d.listUnorderedMembers()
-	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Record.NodeId, b.Record.NodeId) })
-	return members
+// ListNodes returns every known node, this one included, in order of node ID.
+func (d *Cache) ListNodes() []Node {
+	nodes := d.listUnorderedNodes()
+	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Compare(a.Record.NodeId, b.Record.NodeId) })
+	return nodes
 }
 
-func (d *Directory) listUnorderedMembers() []Member {
+func (d *Cache) listUnorderedNodes() []Node {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	members := make([]Member, 0, len(d.members))
-	for _, entry := range d.members {
-		members = append(members, Member{Record: entry.record, Liveness: d.getLivenessLocked(entry)})
+	nodes := make([]Node, 0, len(d.nodes))
+	for _, entry := range d.nodes {
+		nodes = append(nodes, Node{Record: entry.record, Liveness: d.getLivenessLocked(entry)})
 	}
-	return members
+	return nodes
 }
 
-// FindMember returns the node nodeID, if it is known.
-func (d *Directory) FindMember(nodeID uint64) (Member, bool) {
+// FindNode returns the node nodeID, if it is known.
+func (d *Cache) FindNode(nodeID uint64) (Node, bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	entry, isKnown := d.members[nodeID]
+	entry, isKnown := d.nodes[nodeID]
 	if !isKnown {
-		return Member{}, false
+		return Node{}, false
 	}
-	return Member{Record: entry.record, Liveness: d.getLivenessLocked(entry)}, true
+	return Node{Record: entry.record, Liveness: d.getLivenessLocked(entry)}, true
 }
 
 // HasLiveMajority reports whether enough voters of a range are live to elect a leader.
-func (d *Directory) HasLiveMajority(descriptor *wire.RangeDescriptor) bool {
+func (d *Cache) HasLiveMajority(descriptor *wire.RangeDescriptor) bool {
 	return descriptor.HasMajority(func(replica *wire.ReplicaDescriptor) bool {
-		member, isKnown := d.FindMember(replica.NodeId)
-		return isKnown && member.Liveness == Live
+		node, isKnown := d.FindNode(replica.NodeId)
+		return isKnown && node.Liveness == Live
 	})
 
 }
 
 // ResolveAddress returns the last known address of the node nodeID.
-func (d *Directory) ResolveAddress(nodeID uint64) (string, bool) {
+func (d *Cache) ResolveAddress(nodeID uint64) (string, bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	entry, isKnown := d.members[nodeID]
+	entry, isKnown := d.nodes[nodeID]
 	return entry.record.GetAddress(), isKnown
 }
 
-func (d *Directory) getLivenessLocked(entry memberEntry) Liveness {
+func (d *Cache) getLivenessLocked(entry nodeEntry) Liveness {
 	if isAnswering(entry.record) {
 		return Live
 	}
@@ -127,17 +127,17 @@ func (d *Directory) getLivenessLocked(entry memberEntry) Liveness {
 }
 
 // isReplacedLocked reports whether another node has taken the address of record, which must be one that does not answer.
-func (d *Directory) isReplacedLocked(record *wire.NodeRecord) bool {
+func (d *Cache) isReplacedLocked(record *wire.NodeRecord) bool {
 	return record.IsReplaced || d.answeringCounts[record.Address] > 0
 }
 
 // mergeRecordLocked keeps record if it is newer than the cached one.
-func (d *Directory) mergeRecordLocked(record *wire.NodeRecord, sourceSessionID uint64) {
+func (d *Cache) mergeRecordLocked(record *wire.NodeRecord, sourceSessionID uint64) {
 	if record.GetNodeId() == 0 {
 		return
 	}
 	d.mergeModeLocked(record.NodeId, record.Mode)
-	cached := d.members[record.NodeId].record
+	cached := d.nodes[record.NodeId].record
 	if compareModes(record.Mode, cached.GetMode()) < 0 {
 		record, sourceSessionID = replaceMode(record, cached.Mode), 0
 	}
@@ -173,8 +173,8 @@ func markSuspected(record *wire.NodeRecord) *wire.NodeRecord {
 	return suspected
 }
 
-func (d *Directory) storeRecordLocked(record *wire.NodeRecord, sourceSessionID uint64) {
-	previous := d.members[record.NodeId].record
+func (d *Cache) storeRecordLocked(record *wire.NodeRecord, sourceSessionID uint64) {
+	previous := d.nodes[record.NodeId].record
 	if previous != nil && isAnswering(previous) {
 		if d.answeringCounts[previous.Address]--; d.answeringCounts[previous.Address] == 0 {
 			delete(d.answeringCounts, previous.Address)
@@ -183,7 +183,7 @@ func (d *Directory) storeRecordLocked(record *wire.NodeRecord, sourceSessionID u
 	if isAnswering(record) {
 		d.answeringCounts[record.Address]++
 	}
-	d.members[record.NodeId] = memberEntry{record: record, changeTime: time.Now(), isSuspicionNew: record.IsSuspected && previous.GetVersion() > 0}
+	d.nodes[record.NodeId] = nodeEntry{record: record, changeTime: time.Now(), isSuspicionNew: record.IsSuspected && previous.GetVersion() > 0}
 	d.appendChangeLocked(change{node: record, sourceSessionID: sourceSessionID})
 
 	if previous == nil || previous.Address != record.Address || previous.FailureDomain != record.FailureDomain ||
@@ -196,7 +196,7 @@ func (d *Directory) storeRecordLocked(record *wire.NodeRecord, sourceSessionID u
 }
 
 // suspectNode marks record as suspected, unless the node has published a newer one.
-func (d *Directory) suspectNode(record *wire.NodeRecord) {
+func (d *Cache) suspectNode(record *wire.NodeRecord) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.mergeRecordLocked(markSuspected(record), 0)
@@ -204,10 +204,10 @@ func (d *Directory) suspectNode(record *wire.NodeRecord) {
 
 // ListPeers returns the ID, address, failure domain, mode and replacement of every known node. A
 // directory that starts from them can reach the cluster.
-func (d *Directory) ListPeers() []*wire.NodeRecord {
+func (d *Cache) ListPeers() []*wire.NodeRecord {
 	var peers []*wire.NodeRecord
-	for _, member := range d.ListMembers() {
-		record := member.Record
+	for _, node := range d.ListNodes() {
+		record := node.Record
 		peers = append(peers, &wire.NodeRecord{
 			NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain,
 			Mode: record.Mode, IsReplaced: record.IsReplaced,

@@ -13,17 +13,17 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// surveyTimeout moves on from a peer that is alive but whose disk is stalled.
-const surveyTimeout = 2 * time.Second
+// inventoryTimeout moves on from a peer that is alive but whose disk is stalled.
+const inventoryTimeout = 2 * time.Second
 
-func (s *Server) handleSurvey(ctx context.Context, request *wire.SurveyPayloadsRequest, _ *buffer.Buffer) (_ rpc.Message, _ *buffer.Buffer, err error) {
-	if len(request.Parts) > payloadclient.MaxSurveyCount {
-		return nil, nil, fmt.Errorf("the survey has %d parts, and the limit is %d", len(request.Parts), payloadclient.MaxSurveyCount)
+func (s *Server) handleInventory(ctx context.Context, request *wire.PayloadInventoryRequest, _ *buffer.Buffer) (_ rpc.Message, _ *buffer.Buffer, err error) {
+	if len(request.Parts) > payloadclient.MaxInventoryCount {
+		return nil, nil, fmt.Errorf("the inventory query has %d parts, and the limit is %d", len(request.Parts), payloadclient.MaxInventoryCount)
 	}
 	if err := s.waitUntilServing(ctx, request.NodeId); err != nil {
 		return nil, nil, err
 	}
-	response := &wire.SurveyPayloadsResponse{IsStored: make([]bool, len(request.Parts))}
+	response := &wire.PayloadInventoryResponse{IsStored: make([]bool, len(request.Parts))}
 	replica := s.host.FindReplica(request.Group)
 	hasReplica := request.Group != 0 && replica != nil
 	if hasReplica {
@@ -49,20 +49,20 @@ func (s *Server) handleSurvey(ctx context.Context, request *wire.SurveyPayloadsR
 	return response, nil, nil
 }
 
-// surveyPeers sets the sources of parts. It reports whether these include all that a majority,
+// queryPeerInventories sets the sources of parts. It reports whether these include all that a majority,
 // this member included if it votes, will ever acknowledge under a generation below that of descriptor.
 // commitIndex is the highest one among the members that answered.
-func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*missingPart) (isConclusive bool, commitIndex uint64) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+func (s *Server) queryPeerInventories(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*missingPart) (isConclusive bool, commitIndex uint64) {
+	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 	defer cancel()
 	self := descriptor.FindReplica(s.config.NodeID)
 	peers := slices.DeleteFunc(slices.Concat(descriptor.Replicas, descriptor.FormerReplicas, s.listOfferingMembers(descriptor)), func(member *wire.ReplicaDescriptor) bool { return member == self })
-	responses := concurrent.Map(peers, wire.MaxFragmentCount, func(peer *wire.ReplicaDescriptor) *wire.SurveyPayloadsResponse {
-		request := &wire.SurveyPayloadsRequest{NodeId: peer.NodeId, Group: descriptor.FirstGroup}
+	responses := concurrent.Map(peers, wire.MaxFragmentCount, func(peer *wire.ReplicaDescriptor) *wire.PayloadInventoryResponse {
+		request := &wire.PayloadInventoryRequest{NodeId: peer.NodeId, Group: descriptor.FirstGroup}
 		for _, part := range parts {
 			request.Parts = append(request.Parts, part.reference.GetStoredPart(peer.Slot))
 		}
-		return s.sendSurvey(ctx, request)
+		return s.queryInventory(ctx, request)
 	})
 	for peerIndex, peer := range peers {
 		address, _ := s.config.ResolveAddress(peer.NodeId)

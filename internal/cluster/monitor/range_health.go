@@ -8,8 +8,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// RangeCondition is the state of a range, as far as the liveness of its nodes determines it.
-type RangeCondition struct {
+// RangeHealth is the state of a range, as far as the liveness of its nodes determines it.
+type RangeHealth struct {
 	IsAvailable, HasMajority      bool
 	IsUnderReplicated, HasLearner bool
 	LiveVoterCount                int
@@ -17,23 +17,23 @@ type RangeCondition struct {
 }
 
 // AssessRange takes isLive by node ID. A node's metrics and the status both use it.
-func AssessRange(route *wire.Route, isLive map[uint64]bool) (condition RangeCondition) {
+func AssessRange(route *wire.Route, isLive map[uint64]bool) (health RangeHealth) {
 	voterCount := 0
 	for _, replica := range route.Range.Replicas {
 		if replica.Role == wire.ReplicaDescriptor_LEARNER {
-			condition.HasLearner = true
+			health.HasLearner = true
 			continue
 		}
 		voterCount++
 		if isLive[replica.NodeId] {
-			condition.LiveVoterCount++
-			condition.FirstLiveVoterID = cmp.Or(condition.FirstLiveVoterID, replica.NodeId)
+			health.LiveVoterCount++
+			health.FirstLiveVoterID = cmp.Or(health.FirstLiveVoterID, replica.NodeId)
 		}
 	}
-	condition.HasMajority = route.Range.HasNodeMajority(func(nodeID uint64) bool { return isLive[nodeID] })
-	condition.IsAvailable = isLive[route.LeaderNodeId] && condition.HasMajority
-	condition.IsUnderReplicated = condition.LiveVoterCount < max(voterCount, capacity.ReplicaCount, route.Range.Code.GetFragmentCount())
-	return condition
+	health.HasMajority = route.Range.HasNodeMajority(func(nodeID uint64) bool { return isLive[nodeID] })
+	health.IsAvailable = isLive[route.LeaderNodeId] && health.HasMajority
+	health.IsUnderReplicated = health.LiveVoterCount < max(voterCount, capacity.ReplicaCount, route.Range.Code.GetFragmentCount())
+	return health
 }
 
 // CountGaps returns the number of intervals of groups that routes, which are in order, do not cover.

@@ -12,17 +12,17 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-func (i *instance) handleGetCondition(_ context.Context, request *wire.ConditionRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	m := i.member.Load()
+func (i *instance) handleGetHealth(_ context.Context, request *wire.NodeHealthRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	m := i.services.Load()
 	if m == nil {
 		return nil, nil, i.describeAbsence()
 	}
 	health, statistics := m.store.GetHost().GetNodeHealth(), m.store.GetPayloadServer().GetStatistics()
-	response := &wire.ConditionResponse{
+	response := &wire.NodeHealthResponse{
 		NodeId:                 m.nodeID,
 		IsWaitingForPeers:      !m.store.GetHost().IsVoting() || i.identity.CheckActive() != nil,
 		RelayedPeerCount:       uint32(len(i.client.ListRelayedAddresses())),
-		SeesMajority:           hasLiveMajority(m.directory.ListMembers()),
+		SeesMajority:           hasLiveMajority(m.gossip.ListNodes()),
 		ClockOffsetNanoseconds: int64(health.ClockOffset),
 		SyncLatencyNanoseconds: int64(health.SyncLatency),
 		IsClockSkewed:          health.IsClockSkewed,
@@ -56,7 +56,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 }
 
 // listDisconnectedVoters returns the nodes that vote in a range that this node leads, and exchange no heartbeats with it.
-func (m *member) listDisconnectedVoters() (nodeIDs []uint64) {
+func (m *services) listDisconnectedVoters() (nodeIDs []uint64) {
 	for _, replica := range m.store.GetHost().ListReplicas() {
 		if !replica.IsLeader() {
 			continue
@@ -71,7 +71,7 @@ func (m *member) listDisconnectedVoters() (nodeIDs []uint64) {
 }
 
 // hasLiveMajority counts lost nodes too, because an isolated node soon considers all others lost.
-func hasLiveMajority(members []gossip.Member) bool {
+func hasLiveMajority(members []gossip.Node) bool {
 	liveCount, memberCount := 0, 0
 	for _, member := range members {
 		if member.Liveness == gossip.Live {

@@ -10,7 +10,7 @@ import (
 // The model is a kernel that applies or discards each recorded size. readableSizes are those that it has cached since a holder of the inode lock last ended.
 func TestSizeHistoryKeepsEverySizeThatACallCanHaveRead(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var history SizeHistory
+		var history SizeLog
 		var cachedSize int64
 		history.RecordSize(0)
 		readableSizes, sizes := []int64{0}, rapid.Int64Range(0, 4*maxIntervalCount)
@@ -48,7 +48,7 @@ func TestSizeHistoryKeepsEverySizeThatACallCanHaveRead(t *testing.T) {
 }
 
 func TestSizeHistoryDropsSizesThatNoCallCanHaveRead(t *testing.T) {
-	var history SizeHistory
+	var history SizeLog
 	history.RecordUnknownWriter()
 	history.RecordSize(0)
 	history.RecordGrowth(10)

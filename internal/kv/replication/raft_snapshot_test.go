@@ -80,7 +80,7 @@ func TestSlowSnapshotIsFollowedByLog(t *testing.T) {
 		pageCount := c.countSnapshotPages()
 		c.startNode(2)
 		// The receiver is throttled for longer than the log waits for a stalled member.
-		limiter := c.getProcess(2).snapshotReceiver.limiter
+		limiter := c.getProcess(2).raftSnapshotReceiver.limiter
 		limiter.SetLimit(snapshotPageBytes / 10)
 		limiter.ReserveN(time.Now(), limiter.Burst())
 		c.waitUntil("the snapshot has begun", func() bool { return pageCount.Load() > 0 })
@@ -110,7 +110,7 @@ func stageRowsWithoutInstalling(t *testing.T, c *testCluster) ([]byte, *Replica)
 	page, err := source.readPage(nil)
 	require.NoError(t, err)
 	require.NoError(t, validatePage(page, source.offer.Message.Range))
-	require.NoError(t, replica.host.snapshotReceiver.stagePage(t.Context(), source.offer.Message, page))
+	require.NoError(t, replica.host.raftSnapshotReceiver.stagePage(t.Context(), source.offer.Message, page))
 	return key, replica
 }
 

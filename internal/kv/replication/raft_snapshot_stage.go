@@ -15,7 +15,7 @@ import (
 )
 
 // fetchPage reports the arriving bytes as progress of the offer whose handler has ctx.
-func (s *snapshotReceiver) fetchPage(ctx context.Context, nodeID uint64, request *wire.RaftSnapshotPageRequest) (*wire.RaftSnapshotPage, error) {
+func (s *raftSnapshotReceiver) fetchPage(ctx context.Context, nodeID uint64, request *wire.RaftSnapshotPageRequest) (*wire.RaftSnapshotPage, error) {
 	ctx, responseProgress := rpc.WithProgress(ctx)
 	defer clock.BeginQueueWait(ctx, responseProgress.GetLastTime)()
 	page := &wire.RaftSnapshotPage{}
@@ -23,7 +23,7 @@ func (s *snapshotReceiver) fetchPage(ctx context.Context, nodeID uint64, request
 }
 
 // stageSnapshot copies the rows of offer under recordStagedRow, a page at a time. It adds their size to byteCount and to s.stagedBytes.
-func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer, byteCount *int64) error {
+func (s *raftSnapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer, byteCount *int64) error {
 	request := &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId}
 	for {
 		page, err := s.fetchPage(ctx, offer.Message.FromNodeId, request)
@@ -65,7 +65,7 @@ func validatePage(page *wire.RaftSnapshotPage, descriptor *wire.RangeDescriptor)
 	return nil
 }
 
-func (s *snapshotReceiver) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage) error {
+func (s *raftSnapshotReceiver) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage) error {
 	if err := s.limiter.WaitN(ctx, page.SizeVT()); err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (s *snapshotReceiver) stagePage(ctx context.Context, message *wire.RaftMess
 // drainStagedRows deletes the staged rows of rangeID in bounded batches. Unless
 // installed is nil, each batch also writes its rows under their own keys, so an
 // interrupted call can be repeated.
-func (s *snapshotReceiver) drainStagedRows(rangeID uint64, installed *wire.RangeDescriptor) error {
+func (s *raftSnapshotReceiver) drainStagedRows(rangeID uint64, installed *wire.RangeDescriptor) error {
 	start := encodeRecordKey(recordStagedRow, rangeID)
 	end := append(slices.Clone(start), 0xff) // Every table byte is lower.
 	for start != nil {
@@ -115,7 +115,7 @@ func (s *snapshotReceiver) drainStagedRows(rangeID uint64, installed *wire.Range
 	return nil
 }
 
-func (s *snapshotReceiver) drainStagedRow(batch *engine.Batch, stagedKey, value []byte, installed *wire.RangeDescriptor) (err error) {
+func (s *raftSnapshotReceiver) drainStagedRow(batch *engine.Batch, stagedKey, value []byte, installed *wire.RangeDescriptor) (err error) {
 	if key := stagedKey[recordKeyLength:]; installed != nil {
 		err = errors.Join(batch.Set(key, value), s.host.config.RowObserver.ObserveInstalledRow(batch, installed, key, value))
 	}

@@ -18,8 +18,8 @@ import (
 // errReplicaBehind reports a read at a timestamp that the replica's log has not reached.
 var errReplicaBehind = errors.New("replica has not reached the timestamp")
 
-// snapshotRequest describes the state that a read needs.
-type snapshotRequest struct {
+// readSnapshotRequest describes the state that a read needs.
+type readSnapshotRequest struct {
 	// spans are trimmed in place to the range and to the hold.
 	spans []mvcc.Span
 	// timestamp is 0 for the latest state.
@@ -36,7 +36,7 @@ type snapshotRequest struct {
 
 // readSnapshot calls read on a state in which no transaction on the spans is
 // prepared and unresolved, and returns the timestamp of that state.
-func (r *rangeServer) readSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (int64, error) {
+func (r *rangeServer) readSnapshot(ctx context.Context, request readSnapshotRequest, read func(*mvcc.Reader)) (int64, error) {
 	return r.retryReadUntilUnlocked(ctx, func() (int64, *statemachine.Lock, error) { return r.tryReadSnapshot(ctx, request, read) })
 }
 
@@ -60,7 +60,7 @@ func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func()
 	}
 }
 
-func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (timestamp int64, conflict *statemachine.Lock, err error) {
+func (r *rangeServer) tryReadSnapshot(ctx context.Context, request readSnapshotRequest, read func(*mvcc.Reader)) (timestamp int64, conflict *statemachine.Lock, err error) {
 	defer slowlog.BeginStep().End(ctx, "confirm leadership and read keys")
 	var snapshot *engine.Snapshot
 	closeSnapshot := func() {
@@ -116,7 +116,7 @@ func (r *rangeServer) hasCachedResults(reads []*wire.Read) bool {
 }
 
 // checkSpans runs under the replica's read lock.
-func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snapshotRequest) (*statemachine.Lock, error) {
+func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request readSnapshotRequest) (*statemachine.Lock, error) {
 	if request.timestamp > r.GetState().Timestamp && !request.isNamed {
 		return nil, errReplicaBehind
 	}
