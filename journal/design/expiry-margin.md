@@ -22,4 +22,15 @@ One run each, on four cores of a machine with a load of 50 to 800. The figures a
 | Bound the cached pages | It would take drops, which lose direct reads into writable files, and would make every model above the bound be read again for each pass. It does not bound the processes. |
 | A margin instead of the early expiry | It is simpler, but by the estimate a dead worker with 150 libraries and 1 GiB mapped would delay a writer by over 2 s. |
 
+**Pausing the processes that map the file** while a drop is overdue was rejected, because it harms them. A script applied `PTRACE_SEIZE` and `PTRACE_INTERRUPT` for 0.3 s to children that got no signal, on Linux 7.3, once each:
+
+| The process | Result |
+|---|---|
+| Blocked in a `write` of 1 MiB to a pipe | It returned 65,536. A program that ignores the count loses the rest, in data that has nothing to do with the mount. |
+| In `epoll_wait`, or in `recv` with a timeout | `EINTR` |
+| Already traced, as by a debugger | `EPERM`, so it keeps running on stale pages |
+| Paused | Another process still read its memory through `/proc/PID/mem` |
+
+The mount cannot know whether any writer exists while it is cut off, so every long partition would have these effects on programs that only read an unchanged file. `SIGSTOP` interrupts the same calls, is visible to the parent and outlasts a killed mount. The freezer of control groups would need to move the process out of its job's group. Those two were not tried.
+
 **Tests.** `TestWriterWaitsForTheExpiryMarginOfAnIsolatedCache`, those of `mount/expirymargin_test.go`, and the scripts `many_dirty_files_stay_stale` and `large_mappings_stay_stale`.
