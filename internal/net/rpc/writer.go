@@ -41,6 +41,8 @@ type frameWriter struct {
 	// hasOwner is true from the start, so that frames wait until attach is called.
 	hasOwner  bool
 	isStopped bool
+	// isEnding makes the owner pass the ownership to run, which releases the unsent frames and keeps it.
+	isEnding bool
 
 	// These fields belong to the owner.
 	stream        io.Writer
@@ -127,15 +129,20 @@ func (w *frameWriter) flush() {
 		return
 	}
 	w.hasOwner = true
+	w.sendBatchAndUnlock()
+}
+
+// sendBatchAndUnlock ends the caller's ownership, after at most one non-blocking system call.
+func (w *frameWriter) sendBatchAndUnlock() {
 	isSmall := w.takeBatchLocked() <= maxBatchBytes
 	w.mutex.Unlock()
 
-	if isSmall && w.tryWriteBatch() {
+	if len(w.batch) == 0 || isSmall && w.tryWriteBatch() {
 		w.mutex.Lock()
-		hasMore := len(w.queue) > 0
-		w.hasOwner = hasMore
+		needsRun := len(w.queue) > 0 || w.isEnding
+		w.hasOwner = needsRun
 		w.mutex.Unlock()
-		if !hasMore {
+		if !needsRun {
 			return
 		}
 	}
@@ -230,12 +237,10 @@ func (w *frameWriter) sendOutput(output *buffer.Buffer, offset int) {
 func (w *frameWriter) attach(stream io.Writer, socket *socket) {
 	w.stream, w.socket = stream, socket
 	w.mutex.Lock()
-	w.hasOwner = false
-	w.mutex.Unlock()
-	w.flush()
+	w.sendBatchAndUnlock()
 }
 
-// run performs the writes that may block. It returns after a write error or when ctx ends.
+// run performs the writes that may block. It returns after a write error or when ctx ends, but not before attach.
 func (w *frameWriter) run(ctx context.Context) error {
 	for {
 		select {
@@ -244,9 +249,22 @@ func (w *frameWriter) run(ctx context.Context) error {
 				return err
 			}
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return w.discardBatch(context.Cause(ctx))
 		}
 	}
+}
+
+// discardBatch takes the ownership for good, releases the frames that have left the queue, and returns cause.
+func (w *frameWriter) discardBatch(cause error) error {
+	w.mutex.Lock()
+	hasOwner := w.hasOwner
+	w.hasOwner, w.isEnding = true, true
+	w.mutex.Unlock()
+	if hasOwner {
+		<-w.handoff // No other owner waits for the network.
+	}
+	w.err = cause
+	return w.drainQueue()
 }
 
 // drainQueue keeps the ownership after an error, so that no later frame is written.
