@@ -31,11 +31,11 @@ func (r *Replica) GetProgressTime(startTime time.Time) time.Time {
 }
 
 // recordAppend ignores a message without entries. An append replaces the records of those that it repeats.
-func (r *Replica) recordAppend(message *raftpb.Message) {
-	if r.leader == nil || len(message.Entries) == 0 {
+func (l *leaderState) recordAppend(message *raftpb.Message) {
+	if len(message.Entries) == 0 {
 		return
 	}
-	state, previousIndex := r.leader.getMember(message.GetTo()), message.GetIndex()
+	state, previousIndex := l.getMember(message.GetTo()), message.GetIndex()
 	keptCount := len(state.sentAppends)
 	for keptCount > 0 && state.sentAppends[keptCount-1].lastIndex > previousIndex {
 		keptCount--
@@ -48,11 +48,11 @@ func (r *Replica) recordAppend(message *raftpb.Message) {
 }
 
 // recordAcknowledgement takes a response of the leader's term.
-func (r *Replica) recordAcknowledgement(response *wire.RaftMessage) {
+func (l *leaderState) recordAcknowledgement(response *wire.RaftMessage) {
 	if getMessageType(response) != raftpb.MsgAppResp {
 		return
 	}
-	state, acknowledgedCount := r.leader.getMember(response.FromReplicaId), 0
+	state, acknowledgedCount := l.getMember(response.FromReplicaId), 0
 	if response.Reject { // A member that waits for a snapshot has no backlog.
 		state.sentAppends = slices.DeleteFunc(state.sentAppends, func(sent sentAppend) bool { return sent.firstIndex == response.Index+1 })
 		return
@@ -61,7 +61,7 @@ func (r *Replica) recordAcknowledgement(response *wire.RaftMessage) {
 		acknowledgedCount++
 	}
 	if acknowledgedCount > 0 && time.Since(state.sentAppends[0].sendTime) >= clock.SlowTransferDuration {
-		r.host.slowAppends.RecordTransfer(state.sentAppends[0].sendTime, slowAppendRetention)
+		l.replica.host.slowAppends.RecordTransfer(state.sentAppends[0].sendTime, slowAppendRetention)
 	}
 	state.sentAppends = slices.Delete(state.sentAppends, 0, acknowledgedCount)
 }

@@ -78,9 +78,9 @@ func TestReplicaAppliesNothingAfterAFailedCommand(t *testing.T) {
 
 		// A worker can run another round before the scheduler has stopped, and Raft then continues after the failed entry.
 		follower.mutex.Lock()
-		expectedIndex := follower.appliedIndex
-		assert.ErrorIs(t, follower.applyEntries(&raftpb.Message{Entries: []*raftpb.Entry{{Index: new(expectedIndex + 2)}}}), syscall.EIO)
-		assert.Equal(t, expectedIndex, follower.appliedIndex)
+		expectedIndex := follower.applier.index
+		assert.ErrorIs(t, follower.applier.applyEntries(&raftpb.Message{Entries: []*raftpb.Entry{{Index: new(expectedIndex + 2)}}}), syscall.EIO)
+		assert.Equal(t, expectedIndex, follower.applier.index)
 		follower.mutex.Unlock()
 
 		c.crashNode(2)

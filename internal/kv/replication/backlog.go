@@ -29,25 +29,25 @@ func (h *Host) hasBacklog(nodeID uint64) bool {
 }
 
 // detectBacklogs runs at each tick of a leader. It ignores the appends that an outage of the peer has delayed.
-func (r *Replica) detectBacklogs(now time.Duration) {
-	for _, member := range r.GetDescriptor().GetReplicas() {
-		state := r.leader.members[member.ReplicaId]
+func (l *leaderState) detectBacklogs(now time.Duration) {
+	for _, member := range l.replica.GetDescriptor().GetReplicas() {
+		state := l.members[member.ReplicaId]
 		if state == nil || len(state.sentAppends) == 0 || time.Since(state.sentAppends[0].sendTime) < clock.SlowTransferDuration {
 			continue
 		}
-		if p := r.host.getPeer(member.NodeId); p.state.Load().IsLive() && now >= time.Duration(p.recoveryEndTime.Load()) {
+		if p := l.replica.host.getPeer(member.NodeId); p.state.Load().IsLive() && now >= time.Duration(p.recoveryEndTime.Load()) {
 			p.backlogEndTime.Store(int64(now + backlogMemory))
 		}
 	}
 }
 
 // canBypassBacklog follows recordAppend. An append that overtakes another one is rejected, and both are repeated.
-func (r *Replica) canBypassBacklog(message *wire.RaftMessage) bool {
-	if r.leader == nil || message.ToNodeId == 0 || getMessageType(message) != raftpb.MsgApp || !r.host.hasBacklog(message.ToNodeId) {
+func (l *leaderState) canBypassBacklog(message *wire.RaftMessage) bool {
+	if message.ToNodeId == 0 || getMessageType(message) != raftpb.MsgApp || !l.replica.host.hasBacklog(message.ToNodeId) {
 		return false
 	}
 	byteCount := 0
-	for _, sent := range r.leader.getMember(message.ToReplicaId).sentAppends {
+	for _, sent := range l.getMember(message.ToReplicaId).sentAppends {
 		byteCount += sent.byteCount
 	}
 	return byteCount <= maxBypassBytes

@@ -116,7 +116,7 @@ func (c *testCluster) digestReplica(replica *Replica) string {
 	defer replica.mutex.Unlock()
 	descriptor := replica.GetDescriptor()
 	rowCount, checksum := c.digestRows(replica.host, descriptor.FirstGroup, descriptor.LastGroup)
-	return fmt.Sprintf("%v %d %x %d %x", descriptor, replica.appliedIndex, replica.encodedState, rowCount, checksum)
+	return fmt.Sprintf("%v %d %x %d %x", descriptor, replica.applier.index, replica.applier.encodedState, rowCount, checksum)
 }
 
 // isRangeConverged reports whether exactly the members of leader's range have a replica, and all are equal.

@@ -1,5 +1,18 @@
 // Package replication runs one Raft group per range, for all ranges of a node.
 //
+// # Types
+//
+// A Host has the peers, the scheduler, the log writer, and the sender and the receiver of Raft
+// snapshots. A Replica has the Raft node and the log, and these parts, which own their state:
+//
+//	mailbox, roundTimer   the input of the next round
+//	leaderState           proposals, reads, members and transfers, for one term
+//	follower, election    the promise to a leader, and campaigns
+//	appendGate            appends that wait for admission
+//	spaceGuard            appends that a full disk refuses
+//	applier               the applied index and state
+//	lostRowState          rows that the disk has lost
+//
 // # Rounds
 //
 // A Replica is driven by its mailbox. Messages, proposals, completed writes and
@@ -29,10 +42,10 @@
 //
 // Raft is never ticked. Nodes that share ranges exchange heartbeats (peer.go,
 // package liveness), and a follower is bound to its leader for as long as its node
-// supports the leader's node (follower.go). The leader serves reads while a quorum
+// extends its liveness grant to the leader's node (follower.go). The leader serves reads while a quorum
 // is certainly bound (lease.go), and may lend the rest of that lease to its callers.
 // Whatever the lease depends on exists only in the published leadership, which one
-// function replaces. When support ends, the followers campaign in the
+// function replaces. When the grants end, the followers campaign in the
 // order of the descriptor (election.go). A range with nothing to do has no
 // goroutine, and its only message is one probe per follower in idleProbeInterval.
 //
@@ -48,10 +61,10 @@
 // Raft orders only keys: no entry or snapshot waits for a payload (see package payloadserver).
 // The descriptor tells writers which member has which slot, and which learner is about to vote (slots.go).
 //
-// # Snapshots, splits and members
+// # Raft snapshots, splits and members
 //
 // A receiver pulls a snapshot page by page into staging rows, and installs it
-// with one batch that a restart rolls forward (snapshot_*.go). Replicas of one
+// with one batch that a restart rolls forward (raft_snapshot_*.go). Replicas of one
 // node never overlap (table.go). A split or a membership change is an entry that
 // carries the next descriptor, and applies only to the generation before it.
 // Replica IDs are never reused, and a removed replica leaves a tombstone.

@@ -55,14 +55,14 @@ func (e *election) admitVoteRequest(request *wire.RaftMessage) bool {
 	f := &r.follower
 	isTransfer := string(request.Context) == transferContext
 	if (isTransfer || request.FromReplicaId == f.promise.leaderID) && request.Term > f.promise.term {
-		r.releasePromise()
+		r.follower.releasePromise()
 	}
 	if isTransfer {
 		e.backoff.skipTerm(request.Term)
 	}
 	now := r.host.readClock()
 	switch {
-	case isTransfer && !r.isBound():
+	case isTransfer && !r.follower.isBound():
 		return true
 	case r.leader != nil && request.LogTerm > r.leader.term:
 		// There has been a later leader. No member that this replica knows may be left to say so.
@@ -71,7 +71,7 @@ func (e *election) admitVoteRequest(request *wire.RaftMessage) bool {
 	case r.leader != nil:
 		r.leader.isProbed = true
 		return false
-	case r.isBound() || now < r.lease.getReleaseTime():
+	case r.follower.isBound() || now < r.lease.getReleaseTime():
 		e.deferredRequest, f.isLeaderSuspected = request, true
 		return false
 	}
@@ -212,7 +212,7 @@ func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time
 	// The probes find a leader or the news of a removal, and release the replicas that are bound to this one.
 	for _, member := range descriptor.Replicas {
 		if member.ReplicaId != r.replicaID {
-			r.sendStepDown(wire.RaftMessage_PROBE, member.ReplicaId)
+			r.follower.sendStepDown(wire.RaftMessage_PROBE, member.ReplicaId)
 		}
 	}
 	return nextTime, nil

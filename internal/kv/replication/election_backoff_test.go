@@ -42,7 +42,7 @@ func TestSlowVotesElectALeaderDespitePeerChanges(t *testing.T) {
 		for tick := 0; !c.findReplica(1, 0).IsLeader() && !c.findReplica(2, 0).IsLeader(); tick++ {
 			require.Less(t, tick, 200, "the range has no leader after 20 s")
 			for index := 1; index <= 2; index++ {
-				c.findReplica(index, 0).post(func(inbox *inbox) { inbox.hasPeerChange = inbox.hasPeerChange || tick%5 == 0 })
+				c.findReplica(index, 0).mailbox.post(func(inbox *inbox) { inbox.hasPeerChange = inbox.hasPeerChange || tick%5 == 0 })
 			}
 			time.Sleep(100 * time.Millisecond)
 		}

@@ -19,7 +19,7 @@ const (
 )
 
 // promise binds a follower to the leader of term: it neither votes nor campaigns
-// while peer's support is in epoch. The zero value binds nothing.
+// while the liveness grant grantID, which this node has issued to peer, lasts. The zero value binds nothing.
 //
 // A promise outlives a change of the follower's own term, because a replica that
 // failed to be elected can raise that term while the leader's lease is valid.
@@ -32,7 +32,13 @@ type promise struct {
 	grantID  uint64
 }
 
-// followerState is the state of a replica that does not lead.
+// follower runs the side of the protocol of a replica that does not lead, under Replica.mutex.
+type follower struct {
+	replica *Replica
+	followerState
+}
+
+// followerState is replaced at each message of a leader, and when the replica begins to lead.
 type followerState struct {
 	promise promise
 	// These fields come from the last message of a leader.
@@ -62,8 +68,8 @@ func (f *followerState) isRepeatedAcknowledgement(response *raftpb.Message) bool
 }
 
 // observeLeader binds the replica to the sender of an append, a heartbeat or a snapshot.
-func (r *Replica) observeLeader(message *wire.RaftMessage) {
-	f := &r.follower
+func (f *follower) observeLeader(message *wire.RaftMessage) {
+	r := f.replica
 	if message.Term < max(r.raftStatus.GetTerm(), f.promise.term) {
 		return
 	}
@@ -73,8 +79,8 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 	}
 	now := r.host.readClock()
 	p := r.host.getPeer(message.FromNodeId)
-	previous := *f
-	*f = followerState{
+	previous := f.followerState
+	f.followerState = followerState{
 		lastLeaderID:         message.FromReplicaId,
 		leaderTruncatedIndex: message.TruncatedIndex,
 		isLeaderIdle:         message.IsLeaderIdle,
@@ -83,7 +89,7 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 	if getMessageType(message) == raftpb.MsgApp {
 		f.acknowledged = previous.acknowledged
 	}
-	// A leader without support postpones no election.
+	// A leader whose node has no liveness grant postpones no election.
 	if grantID := p.state.Load().IssuedGrantID; grantID != 0 {
 		f.promise = promise{leaderID: message.FromReplicaId, term: message.Term, peer: p, grantID: grantID}
 		r.election.campaignState = campaignState{}
@@ -91,23 +97,24 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 	}
 }
 
-// isBound reports whether the replica has a promise to keep. It releases one whose epoch has ended.
-func (r *Replica) isBound() bool {
-	promise := r.follower.promise
+// isBound reports whether the replica has a promise to keep. It releases one whose liveness grant has ended.
+func (f *follower) isBound() bool {
+	promise := f.promise
 	if promise.leaderID != raft.None && promise.peer.state.Load().IssuedGrantID != promise.grantID {
-		r.releasePromise()
+		f.releasePromise()
 	}
-	return r.follower.promise.leaderID != raft.None
+	return f.promise.leaderID != raft.None
 }
 
-func (r *Replica) releasePromise() {
-	r.follower.promise = promise{}
-	r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+func (f *follower) releasePromise() {
+	f.promise = promise{}
+	f.replica.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
 // sendStepDown sends a STEP_DOWN or a PROBE from a replica that does not
 // lead. Before the release time it names term 0, which releases nobody.
-func (r *Replica) sendStepDown(kind wire.RaftMessage_Kind, replicaID uint64) {
+func (f *follower) sendStepDown(kind wire.RaftMessage_Kind, replicaID uint64) {
+	r := f.replica
 	message := r.newMessage(kind, replicaID)
 	message.Term = r.raftStatus.GetTerm()
 	if r.host.readClock() < r.lease.getReleaseTime() {
@@ -118,19 +125,19 @@ func (r *Replica) sendStepDown(kind wire.RaftMessage_Kind, replicaID uint64) {
 	r.host.sendMessage(message)
 }
 
-func (r *Replica) receiveStepDown(message *wire.RaftMessage) {
-	if promise := r.follower.promise; promise.leaderID == message.FromReplicaId && promise.term <= message.Term {
-		r.releasePromise()
+func (f *follower) receiveStepDown(message *wire.RaftMessage) {
+	if promise := f.promise; promise.leaderID == message.FromReplicaId && promise.term <= message.Term {
+		f.releasePromise()
 	}
 }
 
 // maintainFollower returns the time of the next round that no message causes.
-func (r *Replica) maintainFollower(now time.Duration, hasPeerChange bool) (time.Duration, error) {
-	f := &r.follower
-	if err := r.truncateLog(min(f.leaderTruncatedIndex, r.appliedIndex)); err != nil {
+func (f *follower) maintainFollower(now time.Duration, hasPeerChange bool) (time.Duration, error) {
+	r := f.replica
+	if err := r.truncateLog(min(f.leaderTruncatedIndex, r.applier.index)); err != nil {
 		return 0, err
 	}
-	if !r.isBound() {
+	if !f.isBound() {
 		return r.election.maintainElection(now, hasPeerChange)
 	}
 	// A leader's node keeps its followers bound even if the leader has stepped
@@ -142,12 +149,12 @@ func (r *Replica) maintainFollower(now time.Duration, hasPeerChange bool) (time.
 		interval = minProbeInterval
 	case r.GetDescriptor() == nil:
 		return noDeadline, nil
-	case f.isLeaderIdle && r.appliedIndex == r.log.GetLastIndex() && r.raftStatus.Lead == f.promise.leaderID &&
+	case f.isLeaderIdle && r.applier.index == r.log.GetLastIndex() && r.raftStatus.Lead == f.promise.leaderID &&
 		isVoter(findMember(r.GetDescriptor(), f.promise.leaderID)):
 		interval = idleProbeInterval
 	}
 	if now >= f.contactTime+interval {
-		r.sendStepDown(wire.RaftMessage_PROBE, f.promise.leaderID)
+		f.sendStepDown(wire.RaftMessage_PROBE, f.promise.leaderID)
 		f.contactTime, f.isLeaderSuspected, f.isLeaderIdle = now, false, false
 		interval = probeInterval
 	}

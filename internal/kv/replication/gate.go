@@ -11,6 +11,13 @@ import (
 
 const maxGateLength = 1024
 
+// appendGate holds the appends that wait for admission by the engine. It requires Replica.mutex.
+type appendGate struct {
+	replica *Replica
+	// queue is in arrival order.
+	queue []*gatedAppend
+}
+
 // gatedAppend is a MsgApp that Raft sees only once the engine has admitted its entries. The
 // gate is in front of Raft, not between Raft and the disk, so votes and heartbeats never wait.
 type gatedAppend struct {
@@ -22,25 +29,26 @@ type gatedAppend struct {
 }
 
 // receiveAppend passes a MsgApp to Raft, through the gate if necessary.
-func (r *Replica) receiveAppend(message *wire.RaftMessage) {
+func (g *appendGate) receiveAppend(message *wire.RaftMessage) {
+	r := g.replica
 	if r.GetDescriptor() == nil || message.Term < r.raftStatus.GetTerm() {
 		// Raft rejects the message. Without its entries it cannot append one by mistake.
 		message.Entries = nil
 		r.step(convertFromWire(message))
 		return
 	}
-	if len(r.gate) > 0 {
-		last := r.gate[len(r.gate)-1].message
+	if len(g.queue) > 0 {
+		last := g.queue[len(g.queue)-1].message
 		if last.Term < message.Term {
-			r.clearGate()
-		} else if message.Index < last.Index+uint64(len(last.Entries)) || len(r.gate) >= maxGateLength {
+			g.removeAll()
+		} else if message.Index < last.Index+uint64(len(last.Entries)) || len(g.queue) >= maxGateLength {
 			return
 		}
 	}
-	if r.host.gatedBytes.Load() > maxGatedBytes && measureEntries(message) > 0 && (len(r.gate) > 0 || getPriority(message) == engine.Background) {
+	if r.host.gatedBytes.Load() > maxGatedBytes && measureEntries(message) > 0 && (len(g.queue) > 0 || getPriority(message) == engine.Background) {
 		return // The leader repeats it.
 	}
-	if r.refuseForSpace(message) {
+	if r.space.refuseAppend(message) {
 		return
 	}
 	for offset, entry := range message.Entries {
@@ -52,8 +60,8 @@ func (r *Replica) receiveAppend(message *wire.RaftMessage) {
 	}
 	gated := &gatedAppend{message: message, entryBytes: measureEntries(message)}
 	r.host.gatedBytes.Add(int64(gated.entryBytes))
-	r.gate = append(r.gate, gated)
-	r.advanceGate()
+	g.queue = append(g.queue, gated)
+	g.stepAdmitted()
 }
 
 func measureEntries(message *wire.RaftMessage) (byteCount int) {
@@ -71,26 +79,27 @@ func getPriority(message *wire.RaftMessage) engine.Priority {
 	return engine.Foreground
 }
 
-// advanceGate steps the appends at the front that are admitted.
-func (r *Replica) advanceGate() {
-	for len(r.gate) > 0 {
-		message := r.gate[0].message
+// stepAdmitted steps the appends at the front that are admitted.
+func (g *appendGate) stepAdmitted() {
+	r := g.replica
+	for len(g.queue) > 0 {
+		message := g.queue[0].message
 		// Raft appends nothing from a message of an old term or below the commit index.
 		isObsolete := message.Term < r.raftStatus.GetTerm() || message.Index < r.raftStatus.GetCommit()
-		if !isObsolete && !r.pollAdmission(r.gate[0]) {
+		if !isObsolete && !g.pollAdmission(g.queue[0]) {
 			return
 		}
-		r.popGate()
+		g.removeFirst()
 		r.step(convertFromWire(message))
 	}
 }
 
 // pollAdmission reports whether gated is admitted, and otherwise schedules a round for when it is.
-func (r *Replica) pollAdmission(gated *gatedAppend) bool {
+func (g *appendGate) pollAdmission(gated *gatedAppend) bool {
 	if gated.admitted != nil {
 		return isClosed(gated.admitted)
 	}
-	h, priority := r.host, getPriority(gated.message)
+	h, priority := g.replica.host, getPriority(gated.message)
 	if h.config.Engine.TryAdmit(priority, gated.entryBytes) {
 		return true
 	}
@@ -99,23 +108,23 @@ func (r *Replica) pollAdmission(gated *gatedAppend) bool {
 	h.tasks.StartTask(func() {
 		if h.config.Engine.Admit(ctx, priority, gated.entryBytes) == nil {
 			close(gated.admitted)
-			r.scheduleRound()
+			g.replica.scheduleRound()
 		}
 	})
 	return false
 }
 
-func (r *Replica) popGate() {
-	gated := r.gate[0]
-	r.gate[0], r.gate = nil, r.gate[1:]
-	r.host.gatedBytes.Add(-int64(gated.entryBytes))
+func (g *appendGate) removeFirst() {
+	gated := g.queue[0]
+	g.queue[0], g.queue = nil, g.queue[1:]
+	g.replica.host.gatedBytes.Add(-int64(gated.entryBytes))
 	if gated.cancel != nil {
 		gated.cancel()
 	}
 }
 
-func (r *Replica) clearGate() {
-	for len(r.gate) > 0 {
-		r.popGate()
+func (g *appendGate) removeAll() {
+	for len(g.queue) > 0 {
+		g.removeFirst()
 	}
 }

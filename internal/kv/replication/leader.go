@@ -18,8 +18,9 @@ const (
 	truncationStepBytes = 1 << 20
 )
 
-// leaderState lasts for one term of leadership. What the lease depends on is in leaseInputs.
+// leaderState runs the leader's side of the protocol for one term, under Replica.mutex. What the lease depends on is in leaseInputs.
 type leaderState struct {
+	replica *Replica
 	term    uint64
 	members map[uint64]*memberState
 	// nextTickTime is noDeadline while the leader is idle.
@@ -78,19 +79,20 @@ func (l *leaderState) getMember(replicaID uint64) *memberState {
 
 func (r *Replica) beginLeadership() {
 	r.host.wonElectionCount.Add(1)
-	r.leader = &leaderState{term: r.raftStatus.GetTerm(), members: map[uint64]*memberState{}, nextTickTime: r.host.readClock() + leaderTickInterval}
-	r.follower = followerState{lastLeaderID: r.replicaID}
+	r.leader = &leaderState{replica: r, term: r.raftStatus.GetTerm(), members: map[uint64]*memberState{}, nextTickTime: r.host.readClock() + leaderTickInterval}
+	r.follower.followerState = followerState{lastLeaderID: r.replicaID}
 	r.election.campaignState = campaignState{isPreferred: true}
 	r.election.backoff.recordLeader(r.host.readClock())
 	r.lease.updateLeadership(func(next *leadership) { next.leaderID = r.replicaID })
-	r.clearGate()
-	r.announceAvoidance()
+	r.gate.removeAll()
+	r.leader.announceAvoidance()
 	r.scheduleRound()
 }
 
 // announceAvoidance tells the members at once if this node avoids leadership. Voters that have
 // begun to avoid it since their last heartbeats would otherwise transfer it in a cycle until the next ones.
-func (r *Replica) announceAvoidance() {
+func (l *leaderState) announceAvoidance() {
+	r := l.replica
 	if !r.host.avoidsLeadership.Load() {
 		return
 	}
@@ -138,31 +140,32 @@ func (r *Replica) stepDown() {
 }
 
 // visitMembers calls visit for each member other than the leader.
-func (r *Replica) visitMembers(visit func(*wire.ReplicaDescriptor, *memberState, tracker.Progress)) {
+func (l *leaderState) visitMembers(visit func(*wire.ReplicaDescriptor, *memberState, tracker.Progress)) {
+	r := l.replica
 	descriptor := r.GetDescriptor()
 	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if replicaID != r.replicaID {
-			visit(findMember(descriptor, replicaID), r.leader.getMember(replicaID), progress)
+			visit(findMember(descriptor, replicaID), l.getMember(replicaID), progress)
 		}
 	})
 }
 
 // maintainLeader returns the time of the next round that no message causes.
-func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Duration, error) {
-	l := r.leader
+func (l *leaderState) maintainLeader(now time.Duration, hasPeerChange bool) (time.Duration, error) {
+	r := l.replica
 	isTickDue := now >= l.nextTickTime || hasPeerChange || l.isProbed
 	if isTickDue && !r.GetDescriptor().HasMajority(r.host.isMemberLive) {
 		r.stepDown()
 		return noDeadline, nil
 	}
-	if r.maintainTransfer(now); r.leader == nil {
+	if l.maintainTransfer(now); r.leader == nil {
 		return noDeadline, nil
 	}
-	if err := r.leaveJointConsensus(); err != nil {
+	if err := l.leaveJointConsensus(); err != nil {
 		return 0, err
 	}
-	r.submitRequests()
-	err := r.tickLeader(now, isTickDue)
+	l.submitRequests()
+	err := l.tickLeader(now, isTickDue)
 	roundTime := l.nextTickTime
 	if l.isTransferPostponed {
 		roundTime = min(roundTime, now+leaderTickInterval)
@@ -174,21 +177,21 @@ func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Du
 }
 
 // tickLeader truncates the log, repeats lost messages and sets nextTickTime.
-func (r *Replica) tickLeader(now time.Duration, isTickDue bool) error {
-	l := r.leader
+func (l *leaderState) tickLeader(now time.Duration, isTickDue bool) error {
+	r := l.replica
 	if !isTickDue {
-		if l.isIdle() && (r.hasPendingRequests() || r.appliedIndex != l.evaluatedIndex || r.hasLaggingMember()) {
+		if l.isIdle() && (l.hasPendingRequests() || r.applier.index != l.evaluatedIndex || l.hasLaggingMember()) {
 			l.nextTickTime = now + leaderTickInterval
 		}
 		if r.log.MeasureSuffix(l.evaluatedIndex) < truncationStepBytes {
 			return nil
 		}
-		_, err := r.truncateLeaderLog(now)
+		_, err := l.truncateLog(now)
 		return err
 	}
-	r.detectBacklogs(now)
-	isLogFinal, err := r.truncateLeaderLog(now)
-	needsHeartbeat := r.hasPendingRequests() || r.hasLaggingMember()
+	l.detectBacklogs(now)
+	isLogFinal, err := l.truncateLog(now)
+	needsHeartbeat := l.hasPendingRequests() || l.hasLaggingMember()
 	l.nextTickTime = now + leaderTickInterval
 	if isLogFinal && !needsHeartbeat {
 		l.nextTickTime = noDeadline
@@ -200,40 +203,43 @@ func (r *Replica) tickLeader(now time.Duration, isTickDue bool) error {
 	return err
 }
 
-func (r *Replica) hasPendingRequests() bool {
-	l, current := r.leader, r.lease.getLeadership()
-	return !current.isReady || r.appliedIndex < r.log.GetLastIndex() || len(l.appended) > 0 || len(l.reads) > 0 || current.transfer != nil || current.deferredChange != nil
+func (l *leaderState) hasPendingRequests() bool {
+	r := l.replica
+	current := r.lease.getLeadership()
+	return !current.isReady || r.applier.index < r.log.GetLastIndex() || len(l.appended) > 0 || len(l.reads) > 0 || current.transfer != nil || current.deferredChange != nil
 }
 
-// hasLaggingMember reports whether a live member lacks an entry or is not bound in its current epoch.
-func (r *Replica) hasLaggingMember() (isLagging bool) {
-	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+// hasLaggingMember reports whether a live member lacks an entry or has made no promise under its current liveness grant.
+func (l *leaderState) hasLaggingMember() (isLagging bool) {
+	r := l.replica
+	l.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 		if linkState := r.host.getPeer(member.NodeId).state.Load(); linkState.IsLive() {
-			isLagging = isLagging || r.leader.getMember(member.ReplicaId).lacksRows ||
+			isLagging = isLagging || l.getMember(member.ReplicaId).lacksRows ||
 				progress.Match < r.log.GetLastIndex() || r.lease.getLeadership().findPromise(member.ReplicaId).grantID != linkState.Grant.ID
 		}
 	})
 	return isLagging
 }
 
-// truncateLeaderLog reports whether the log stays as it is until the next entry.
+// truncateLog reports whether the log stays as it is until the next entry.
 // Followers learn the truncated index from the leader's next message.
-func (r *Replica) truncateLeaderLog(now time.Duration) (isFinal bool, err error) {
+func (l *leaderState) truncateLog(now time.Duration) (isFinal bool, err error) {
+	r := l.replica
 	var members []truncation.Member
 	addMember := func(index uint64, stallDuration time.Duration) {
 		members = append(members, truncation.Member{Index: index, SuffixBytes: r.log.MeasureSuffix(index), StallDuration: stallDuration})
 	}
-	r.visitMembers(func(_ *wire.ReplicaDescriptor, state *memberState, progress tracker.Progress) {
+	l.visitMembers(func(_ *wire.ReplicaDescriptor, state *memberState, progress tracker.Progress) {
 		if !state.isBehind || progress.Match != state.matchIndex {
 			state.matchIndex, state.progressTime = progress.Match, now
 		}
-		state.isBehind = progress.Match < r.appliedIndex
+		state.isBehind = progress.Match < r.applier.index
 		addMember(progress.Match, now-state.progressTime)
 		if state.snapshotIndex != 0 {
 			addMember(state.snapshotIndex, 0)
 		}
 	})
-	index, isFinal := truncation.ChooseIndex(r.appliedIndex, members)
-	r.leader.evaluatedIndex = r.appliedIndex
+	index, isFinal := truncation.ChooseIndex(r.applier.index, members)
+	l.evaluatedIndex = r.applier.index
 	return isFinal, r.truncateLog(index)
 }

@@ -16,8 +16,8 @@ func (r *Replica) attachAppliedEntry(message *wire.RaftMessage) {
 	messageType := getMessageType(message)
 	isRejection := message.Reject && (messageType == raftpb.MsgVoteResp || messageType == raftpb.MsgPreVoteResp)
 	if messageType == raftpb.MsgVote || messageType == raftpb.MsgPreVote || isRejection && r.isLearner() {
-		if term, err := r.log.Term(r.appliedIndex); err == nil {
-			message.AppliedIndex, message.AppliedTerm = r.appliedIndex, term
+		if term, err := r.log.Term(r.applier.index); err == nil {
+			message.AppliedIndex, message.AppliedTerm = r.applier.index, term
 		}
 	}
 }
@@ -29,7 +29,7 @@ func (r *Replica) commitAppliedEntry(message *wire.RaftMessage) error {
 		return nil
 	}
 	// r.log must include the appends that Raft has accepted in this round.
-	if err := r.drainReady(); err != nil || r.isShutDown || r.leader != nil || r.isBound() {
+	if err := r.drainReady(); err != nil || r.isShutDown || r.leader != nil || r.follower.isBound() {
 		return err
 	}
 	if term, err := r.log.Term(message.AppliedIndex); err == nil && term == message.AppliedTerm {

@@ -79,7 +79,7 @@ func TestDelegationOutlastsLeader(t *testing.T) {
 				c.waitUntil("the range has a leader", func() bool {
 					// The followers probe their leader, as they do when a snapshot overlaps them.
 					for index := 1; index < 3; index++ {
-						c.findReplica(index, 0).post(func(inbox *inbox) { inbox.blocksSnapshot = true })
+						c.findReplica(index, 0).mailbox.post(func(inbox *inbox) { inbox.blocksSnapshot = true })
 					}
 					return c.findLeader(0) != nil
 				})

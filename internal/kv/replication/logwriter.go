@@ -73,7 +73,7 @@ func (w *logWriter) run() {
 		for _, response := range write.remoteResponses {
 			w.host.sendMessage(response)
 		}
-		write.replica.post(func(inbox *inbox) {
+		write.replica.mailbox.post(func(inbox *inbox) {
 			inbox.completedWriteCount++
 			inbox.localResponses = append(inbox.localResponses, write.localResponses...)
 		})

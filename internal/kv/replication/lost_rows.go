@@ -4,15 +4,24 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
+// lostRowState tracks a replica from the loss of rows on its disk until a Raft snapshot replaces them.
+type lostRowState struct {
+	replica *Replica
+	// lacksRows changes under Replica.mutex. While it is true, the replica votes and appends like
+	// any other, but skips commands, keeps its whole log, and serves no read.
+	lacksRows atomic.Bool
+}
+
 // LacksRows reports whether the disk has lost rows of the replica, and no snapshot has replaced them yet.
 func (r *Replica) LacksRows() bool {
-	return r.lacksRows.Load()
+	return r.lostRows.lacksRows.Load()
 }
 
 // markLostRows turns each engine.LostSpan into a recordLacksRows of the replicas that it overlaps.
@@ -109,7 +118,8 @@ func addLostSpan(db *engine.Engine, batch *engine.Batch, stored *storedReplica, 
 }
 
 // listSkippedCommands returns the commands of the log that the replica does not apply, because it lacks rows.
-func (r *Replica) listSkippedCommands() (commands [][]byte, err error) {
+func (s *lostRowState) listSkippedCommands() (commands [][]byte, err error) {
+	r := s.replica
 	lostRows, err := readLostRows(r.host.config.Engine, r.rangeID)
 	if err != nil || lostRows.GetAppliedIndex() < r.log.GetTruncatedIndex() {
 		return nil, err
@@ -142,26 +152,27 @@ func writeLacksRows(batch *engine.Batch, rangeID uint64, lacksRows bool) error {
 }
 
 // observeMemberRows records whether the sender of a response to the leader lacks rows, and sends them.
-func (r *Replica) observeMemberRows(response *wire.RaftMessage) {
-	if r.leader.getMember(response.FromReplicaId).lacksRows = response.LacksRows; response.LacksRows {
-		r.host.raftSnapshotSender.startSnapshot(r, response.FromReplicaId)
+func (l *leaderState) observeMemberRows(response *wire.RaftMessage) {
+	if l.getMember(response.FromReplicaId).lacksRows = response.LacksRows; response.LacksRows {
+		l.replica.host.raftSnapshotSender.startSnapshot(l.replica, response.FromReplicaId)
 	}
 }
 
 // restoreRows installs a staged snapshot that Raft has ignored, because the log already reaches it.
 // The log stays, since the replica has acknowledged it, and the commands after the snapshot are applied.
 // If the snapshot is unsuitable, the next response asks the leader for another.
-func (s *raftSnapshotReceiver) restoreRows(r *Replica, offer *wire.RaftSnapshotOffer) error {
-	message, appliedIndex := offer.Message, r.appliedIndex
+func (s *lostRowState) restoreRows(offer *wire.RaftSnapshotOffer) error {
+	r := s.replica
+	message, appliedIndex := offer.Message, r.applier.index
 	if !r.LacksRows() || r.isShutDown || message.Range.Generation != r.GetDescriptor().Generation ||
 		message.Index < r.log.GetTruncatedIndex() || message.Index > appliedIndex {
 		return nil
 	}
-	if err := s.installRows(r, offer, func(*engine.Batch) error { return nil }); err != nil {
+	if err := r.host.raftSnapshotReceiver.installRows(r, offer, func(*engine.Batch) error { return nil }); err != nil {
 		return err
 	}
-	if err := r.applyStoredCommands(appliedIndex); err != nil {
+	if err := r.applier.applyStoredCommands(appliedIndex); err != nil {
 		return err
 	}
-	return r.skipToIndex(appliedIndex)
+	return r.applier.skipToIndex(appliedIndex)
 }

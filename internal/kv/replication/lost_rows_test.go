@@ -194,13 +194,13 @@ func TestReplicaWhoseLogBeginsAfterItsStateGetsASnapshot(t *testing.T) {
 		c.requireConvergence()
 		follower := c.findReplica(2, 0)
 		follower.mutex.Lock()
-		appliedIndex, state := follower.appliedIndex, follower.encodedState
+		appliedIndex, state := follower.applier.index, follower.applier.encodedState
 		follower.mutex.Unlock()
 		c.writeValue(1, "second")
 		c.requireConvergence()
 
 		follower.mutex.Lock()
-		require.NoError(t, follower.truncateLog(follower.appliedIndex))
+		require.NoError(t, follower.truncateLog(follower.applier.index))
 		require.NoError(t, c.getProcess(2).config.Engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
 			return errors.Join(writeAppliedState(batch, follower.rangeID, appliedIndex, state), batch.Set(engine.EncodeKey(engine.TableLatest, 1, nil), []byte("first")))
 		}))

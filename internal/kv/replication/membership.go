@@ -146,7 +146,8 @@ func newMembershipProposal(ctx context.Context, current, next *wire.RangeDescrip
 }
 
 // leaveJointConsensus lets any leader finish a joint change, whoever began it.
-func (r *Replica) leaveJointConsensus() error {
+func (l *leaderState) leaveJointConsensus() error {
+	r := l.replica
 	current := r.GetDescriptor()
 	if published := r.lease.getLeadership(); !published.acceptsChange() || published.transfer != nil || !isJoint(current) {
 		return nil
@@ -165,14 +166,15 @@ func (r *Replica) leaveJointConsensus() error {
 	return err
 }
 
-func (r *Replica) applyDescriptorChange(entry *raftpb.Entry, next *wire.RangeDescriptor) error {
+func (a *applier) applyDescriptorChange(entry *raftpb.Entry, next *wire.RangeDescriptor) error {
+	r := a.replica
 	index := entry.GetIndex()
 	if provesRemoval(next, r.replicaID) {
 		return r.destroy()
 	}
 	current := r.GetDescriptor()
 	err := r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
-		return writeRangeState(batch, next, index, r.encodedState)
+		return writeRangeState(batch, next, index, a.encodedState)
 	})
 	if err != nil {
 		return err
@@ -182,7 +184,7 @@ func (r *Replica) applyDescriptorChange(entry *raftpb.Entry, next *wire.RangeDes
 			r.announceRemoval(member.ReplicaId, next)
 		}
 	}
-	r.appliedIndex = index
+	a.index = index
 	r.stateMutex.Lock()
 	r.setDescriptor(next)
 	r.stateMutex.Unlock()

@@ -133,7 +133,7 @@ func (p *peer) publishState(now time.Duration, mustWake bool) {
 	}
 	if mustWake || state.IssuedGrantID != previous.IssuedGrantID || state.Grant.ID != previous.Grant.ID {
 		for replica := range p.replicas {
-			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
+			replica.mailbox.post(func(inbox *inbox) { inbox.hasPeerChange = true })
 		}
 	}
 }
@@ -179,7 +179,7 @@ func (h *Host) tickPeers() {
 				"clock_offset", health.ClockOffset, "sync_latency", health.SyncLatency, "round_trip", h.linkMonitor.GetRoundTrip())
 		}
 		for _, replica := range h.ListReplicas() {
-			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
+			replica.mailbox.post(func(inbox *inbox) { inbox.hasPeerChange = true })
 		}
 	}
 }

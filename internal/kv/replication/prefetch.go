@@ -17,8 +17,8 @@ type Prefetcher interface {
 }
 
 // prefetchEntries leaves every error to the apply.
-func (r *Replica) prefetchEntries(entries []*raftpb.Entry) {
-	prefetcher, isPrefetcher := r.stateMachine.(Prefetcher)
+func (a *applier) prefetchEntries(entries []*raftpb.Entry) {
+	prefetcher, isPrefetcher := a.replica.stateMachine.(Prefetcher)
 	if !isPrefetcher || len(entries) < minPrefetchedEntryCount {
 		return
 	}
@@ -28,7 +28,7 @@ func (r *Replica) prefetchEntries(entries []*raftpb.Entry) {
 			commands = append(commands, command)
 		}
 	}
-	_ = r.View(func(descriptor *wire.RangeDescriptor) error {
+	_ = a.replica.View(func(descriptor *wire.RangeDescriptor) error {
 		prefetcher.PrefetchCommands(descriptor, commands)
 		return nil
 	})

@@ -73,7 +73,7 @@ func (r *Replica) propose(p *proposal) (any, error) {
 	if err := h.proposalBudget.Acquire(p.ctx, p.budgetBytes); err != nil {
 		return nil, err
 	}
-	if !r.post(func(inbox *inbox) { inbox.proposals = append(inbox.proposals, p) }) {
+	if !r.mailbox.post(func(inbox *inbox) { inbox.proposals = append(inbox.proposals, p) }) {
 		r.rejectRequests([]*proposal{p}, nil)
 	}
 	select {
@@ -124,13 +124,13 @@ func (r *Replica) admitRequests(proposals []*proposal, read *readBatch) {
 	if read != nil {
 		l.reads = append(l.reads, read)
 	}
-	r.submitRequests()
+	l.submitRequests()
 }
 
 // submitRequests steps the waiting proposals as one message, so they share an append and a sync.
-func (r *Replica) submitRequests() {
-	l := r.leader
-	r.submitReads()
+func (l *leaderState) submitRequests() {
+	r := l.replica
+	l.submitReads()
 	current := r.lease.getLeadership()
 	if current.transfer != nil && current.transfer.holdsProposals {
 		return
@@ -167,15 +167,4 @@ func (l *leaderState) assignIndexes(entries []*raftpb.Entry) {
 			l.urgentIndex = p.index
 		}
 	}
-}
-
-// takeProposal returns the proposal of the committed entry, or nil.
-func (r *Replica) takeProposal(entry *raftpb.Entry) *proposal {
-	l := r.leader
-	if l == nil || len(l.appended) == 0 || l.appended[0].index != entry.GetIndex() {
-		return nil
-	}
-	p := l.appended[0]
-	l.appended[0], l.appended = nil, l.appended[1:]
-	return p
 }

@@ -91,7 +91,7 @@ func (s *raftSnapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.
 	err := s.runWithReplica(message, func(r *Replica) error {
 		// A split or an earlier snapshot may have brought the log within the leader's.
 		if isNeeded = r.raftStatus.GetCommit() < message.TruncatedIndex || r.LacksRows(); !isNeeded {
-			r.observeLeader(message)
+			r.follower.observeLeader(message)
 			r.acknowledgeCommitIndex(message.FromReplicaId, message.Term)
 		}
 		return nil
@@ -141,7 +141,7 @@ func (s *raftSnapshotReceiver) stepSnapshot(r *Replica, offer *wire.RaftSnapshot
 	if err := r.drainReady(); err != nil || r.isShutDown {
 		return err
 	}
-	r.observeLeader(offer.Message)
+	r.follower.observeLeader(offer.Message)
 	message := convertFromWire(offer.Message)
 	message.Type = raftpb.MsgSnap.Enum()
 	message.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
@@ -156,7 +156,7 @@ func (s *raftSnapshotReceiver) stepSnapshot(r *Replica, offer *wire.RaftSnapshot
 	if err := r.drainReady(); err != nil {
 		return err
 	}
-	return s.restoreRows(r, offer)
+	return r.lostRows.restoreRows(offer)
 }
 
 // installSnapshot replaces the state and the log.
@@ -194,7 +194,7 @@ func (s *raftSnapshotReceiver) installRows(r *Replica, offer *wire.RaftSnapshotO
 	}
 	defer merged.unregister()
 	r.needsSync = true
-	r.lacksRows.Store(false)
+	r.lostRows.lacksRows.Store(false)
 	s.host.logger.Debug("installed snapshot", "range_id", r.rangeID, "index", message.Index)
 	return r.loadState(message.Range, message.Index, offer.State)
 }

@@ -106,16 +106,16 @@ func captureSnapshot(r *Replica, l *leaderState, replicaID uint64) (*raftSnapsho
 	if r.leader != l || r.LacksRows() || findMember(r.GetDescriptor(), replicaID) == nil {
 		return nil, ErrNotLeader
 	}
-	appliedTerm, err := r.log.Term(r.appliedIndex)
+	appliedTerm, err := r.log.Term(r.applier.index)
 	if err != nil {
 		return nil, err
 	}
 	message := r.newMessage(wire.RaftMessage_RAFT, replicaID)
-	message.Term, message.Index, message.LogTerm = l.term, r.appliedIndex, appliedTerm
+	message.Term, message.Index, message.LogTerm = l.term, r.applier.index, appliedTerm
 	message.Range, message.TruncatedIndex = r.GetDescriptor(), r.log.GetTruncatedIndex()
-	l.getMember(replicaID).snapshotIndex = r.appliedIndex
+	l.getMember(replicaID).snapshotIndex = r.applier.index
 	return &raftSnapshotSource{
-		offer: &wire.RaftSnapshotOffer{Message: message, SnapshotId: generateID(), State: r.encodedState},
+		offer: &wire.RaftSnapshotOffer{Message: message, SnapshotId: generateID(), State: r.applier.encodedState},
 		rows:  r.host.config.Engine.NewSnapshot(),
 	}, nil
 }

@@ -39,7 +39,7 @@ func (s *raftSnapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.Ra
 		if err := s.host.checkSpace(offer.Message.Range, int(stagedBytes)); err != nil && *byteCount > maxReserveWriteBytes {
 			s.refusalTime.Store(new(time.Now()))
 			if r, _ := s.host.replicas.find(offer.Message.RangeId, offer.Message.ToReplicaId); r != nil {
-				r.unstorableIndex.Store(offer.Message.Index)
+				r.space.unstorableIndex.Store(offer.Message.Index)
 			}
 			return err
 		}

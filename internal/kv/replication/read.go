@@ -18,7 +18,7 @@ func (r *Replica) View(view func(*wire.RangeDescriptor) error) error {
 	if r.isShutDown {
 		return ErrReplicaRemoved
 	}
-	if r.LacksRows() || r.applyError != nil {
+	if r.LacksRows() || r.applier.failure != nil {
 		return ErrNotLeader
 	}
 	return view(r.GetDescriptor())
@@ -68,7 +68,7 @@ func (b *readBatch) complete(err error) {
 // waitForReadIndex returns once the replica has applied everything that was committed before the call.
 func (r *Replica) waitForReadIndex(ctx context.Context) error {
 	var batch *readBatch
-	isPosted := r.post(func(inbox *inbox) {
+	isPosted := r.mailbox.post(func(inbox *inbox) {
 		if inbox.read == nil {
 			inbox.read = &readBatch{done: make(chan struct{})}
 		}
@@ -86,13 +86,12 @@ func (r *Replica) waitForReadIndex(ctx context.Context) error {
 }
 
 // submitReads waits for isReady, because a sole voter would answer with the commit index of an earlier term.
-func (r *Replica) submitReads() {
-	l := r.leader
+func (l *leaderState) submitReads() {
 	for _, batch := range l.reads {
-		if r.lease.getLeadership().isReady && batch.id == 0 {
+		if l.replica.lease.getLeadership().isReady && batch.id == 0 {
 			l.lastReadID++
 			batch.id = l.lastReadID
-			r.raft.ReadIndex(encodeReadID(l.term, batch.id))
+			l.replica.raft.ReadIndex(encodeReadID(l.term, batch.id))
 		}
 	}
 }

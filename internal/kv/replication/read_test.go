@@ -33,7 +33,7 @@ func TestPausedLeaderServesNoStaleRead(t *testing.T) {
 		c.isolateNode(0)
 		_, err := swapValue(c.waitForLeader(1, 0), 1, "new")
 		require.NoError(t, err)
-		// Support resumes in a new epoch, which must not revive the lease.
+		// Liveness resumes with a new grant ID, which must not revive the lease.
 		c.healNetwork()
 		time.Sleep(2 * time.Second)
 		require.True(t, paused.IsLeader())

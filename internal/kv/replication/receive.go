@@ -19,7 +19,9 @@ func (r *Replica) receiveMessage(message *wire.RaftMessage) error {
 	case message.ToReplicaId < r.replicaID:
 		return nil
 	case message.Kind == wire.RaftMessage_SPACE_REFUSAL:
-		r.receiveSpaceRefusal(message)
+		if r.leader != nil {
+			r.leader.receiveSpaceRefusal(message)
+		}
 		return nil
 	case message.Kind == wire.RaftMessage_REMOVAL:
 		if message.Range.GetRangeId() == r.rangeID && provesRemoval(message.Range, r.replicaID) {
@@ -28,7 +30,7 @@ func (r *Replica) receiveMessage(message *wire.RaftMessage) error {
 		return nil
 	}
 	if message.Kind != wire.RaftMessage_RAFT {
-		r.receiveStepDown(message)
+		r.follower.receiveStepDown(message)
 	}
 	if provesRemoval(descriptor, message.FromReplicaId) {
 		removal := newReply(message, wire.RaftMessage_REMOVAL)
@@ -44,7 +46,7 @@ func (r *Replica) receiveMessage(message *wire.RaftMessage) error {
 		if r.leader != nil {
 			r.leader.isProbed = true
 		} else {
-			r.sendStepDown(wire.RaftMessage_STEP_DOWN, message.FromReplicaId)
+			r.follower.sendStepDown(wire.RaftMessage_STEP_DOWN, message.FromReplicaId)
 		}
 	}
 	return nil
@@ -60,22 +62,22 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 	isCurrent := message.Term >= r.raftStatus.GetTerm()
 	switch getMessageType(message) {
 	case raftpb.MsgApp:
-		r.observeLeader(message)
-		r.receiveAppend(message)
+		r.follower.observeLeader(message)
+		r.gate.receiveAppend(message)
 		return nil
 	case raftpb.MsgHeartbeat:
 		if isCurrent && message.Commit > r.log.GetLastIndex() {
 			return fmt.Errorf("%w: the leader has an acknowledgement of index %d, and the log ends at %d", ErrStaleDisk, message.Commit, r.log.GetLastIndex())
 		}
-		r.observeLeader(message)
+		r.follower.observeLeader(message)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.leader != nil && message.Term == r.leader.term {
 			if !message.Reject && message.Index > r.log.GetLastIndex() {
 				return nil
 			}
 			r.lease.observePromise(message)
-			r.observeMemberRows(message)
-			r.recordAcknowledgement(message)
+			r.leader.observeMemberRows(message)
+			r.leader.recordAcknowledgement(message)
 			// Index 0 answers a message of an earlier term. Raft would take it for an empty log, and insist on a snapshot.
 			if getMessageType(message) == raftpb.MsgAppResp && !message.Reject && message.Index == 0 {
 				return nil
@@ -91,7 +93,7 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 			return err
 		}
 		if isCurrent && r.raftStatus.RaftState == raft.StateFollower {
-			r.releasePromise()
+			r.follower.releasePromise()
 			r.election.backoff.skipTerm(message.Term + 1)
 			r.election.postponeCampaign(r.replicaID)
 			r.acceptHandover(message.Term+1, message.Handover)

@@ -192,7 +192,7 @@ func (h *Host) loadReplica(rangeID uint64, stored *storedReplica, log *raftlog.L
 		return err
 	}
 	r.log = log
-	r.lacksRows.Store(stored.lacksRows)
+	r.lostRows.lacksRows.Store(stored.lacksRows)
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	campaignsFirst := stored.descriptor.Replicas[0].ReplicaId == replicaID

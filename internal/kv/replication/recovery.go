@@ -57,7 +57,7 @@ func (h *Host) Recover(step *wire.RecoveryStep, listCommands func(*wire.RangeDes
 	return h.runWithExactReplica(step.Source, func(r *Replica) (err error) {
 		var skippedCommands [][]byte
 		if len(step.Ranges) > 0 && !wire.GetSpace(step.Source.FirstGroup).HoldsPayloads() {
-			if skippedCommands, err = r.listSkippedCommands(); err != nil {
+			if skippedCommands, err = r.lostRows.listSkippedCommands(); err != nil {
 				return h.stopOnError(err)
 			}
 		}
@@ -81,7 +81,7 @@ func (h *Host) AccessRows(descriptor *wire.RangeDescriptor, access func(state []
 		if err != nil {
 			return err
 		}
-		return catchCorruption(func() error { return access(r.encodedState, lostRows) })
+		return catchCorruption(func() error { return access(r.applier.encodedState, lostRows) })
 	})
 }
 
@@ -152,7 +152,7 @@ func (h *Host) createEmptyRange(ranges []recoveredRange) error {
 // replaceWithRanges syncs before it publishes a route, because a route that names a live voter prevents another recovery.
 func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
 	// A lost leader may have acknowledged any entry. The new ranges supersede the changes of the descriptor.
-	if err := r.applyStoredCommands(r.log.GetLastIndex()); err != nil {
+	if err := r.applier.applyStoredCommands(r.log.GetLastIndex()); err != nil {
 		return err
 	}
 	if len(ranges) > 0 {
@@ -177,28 +177,6 @@ func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
 		}
 	}
 	return err
-}
-
-// applyStoredCommands applies the log up to lastIndex without Raft. A change of the descriptor only freezes or unfreezes the range.
-func (r *Replica) applyStoredCommands(lastIndex uint64) error {
-	latest := r.GetDescriptor()
-	for index, endIndex := r.appliedIndex+1, lastIndex+1; index < endIndex; {
-		entries, err := r.log.Entries(index, endIndex, maxApplyBatchBytes)
-		if err != nil {
-			return err
-		}
-		results, change, err := r.writeCommands(entries, latest.IsFrozen())
-		if err != nil {
-			return err
-		}
-		if index += uint64(len(results)); change != nil {
-			index++
-		}
-		if change.GetRange().GetGeneration() == latest.Generation+1 {
-			latest = change.Range
-		}
-	}
-	return nil
 }
 
 // listUncoveredBounds returns the intervals of source that are in none of ranges.

@@ -15,11 +15,11 @@ import (
 // from another member; this covers one whose known members have all left too, or have merged its range.
 func (h *Host) ObserveDescriptor(descriptor *wire.RangeDescriptor) {
 	if r, _ := h.replicas.find(descriptor.RangeId, 0); r != nil && provesRemoval(descriptor, r.replicaID) {
-		r.post(func(inbox *inbox) { inbox.isRemoved = true })
+		r.mailbox.post(func(inbox *inbox) { inbox.isRemoved = true })
 	}
 	for _, r := range h.replicas.listOverlapping(descriptor) {
 		if descriptor.ProvesMergeOf(r.GetDescriptor()) && descriptor.FindReplica(h.config.NodeID) == nil {
-			r.post(func(inbox *inbox) { inbox.isRemoved = true })
+			r.mailbox.post(func(inbox *inbox) { inbox.isRemoved = true })
 		}
 	}
 }

@@ -32,13 +32,10 @@ type Replica struct {
 	stateMachine StateMachine
 	// isShutDown changes under mutex and stateMutex.
 	isShutDown bool
-	// applyError changes under mutex and stateMutex, and is permanent. The state machine may then hold
-	// the effects of entries that the rows lack, and Raft does not deliver those entries again.
-	applyError error
-	// lacksRows changes under mutex. While it is true, the replica votes and appends as
-	// any other, but skips commands, keeps its whole log, and shows its rows to nobody.
-	lacksRows atomic.Bool
-	// snapshotProgress is that of the last snapshot that the replica has begun to send, or nil.
+
+	lostRows lostRowState
+	space    spaceGuard
+	// snapshotProgress is the progress of the last Raft snapshot that the replica has begun to send, or nil.
 	snapshotProgress atomic.Pointer[clock.CallProgress]
 
 	// mutex guards the remaining fields. A worker holds it for a round.
@@ -49,9 +46,7 @@ type Replica struct {
 	raftStatus raft.BasicStatus
 	log        *raftlog.Log
 	hardState  wire.RaftHardState
-	// encodedState is the state machine's state at appliedIndex.
-	appliedIndex uint64
-	encodedState []byte
+	applier    applier
 	// pendingWriteCount is the number of submitted log writes whose responses have not been stepped.
 	pendingWriteCount int
 	// needsSync is true from a split or a snapshot until the next log write, which
@@ -59,24 +54,20 @@ type Replica struct {
 	needsSync bool
 	// senderNodeIDs holds the nodes of the senders that the descriptor does not list.
 	senderNodeIDs map[uint64]uint64
-	// gate holds the appends that wait for admission, in arrival order.
-	gate         []*gatedAppend
-	spaceRefusal spaceRefusal
-	// unstorableIndex is the last committed index that the replica has refused for lack of space.
-	unstorableIndex atomic.Uint64
+	gate          appendGate
 	// leader is nil unless the replica leads.
 	leader   *leaderState
-	follower followerState
+	follower follower
 	election election
-	// timer schedules a round at timerDeadline, which is 0 if the timer is not running.
-	timer         *time.Timer
-	timerDeadline time.Duration
+	timer    roundTimer
 }
 
 func newReplica(host *Host, rangeID, replicaID uint64) *Replica {
 	r := &Replica{host: host, rangeID: rangeID, replicaID: replicaID, lease: newLeaderLease(host), log: host.logs.NewLog(rangeID)}
 	r.hardState.ReplicaId = replicaID
-	r.election.replica = r
+	r.mailbox.replica, r.lostRows.replica, r.space.replica = r, r, r
+	r.applier.replica, r.gate.replica, r.follower.replica, r.election.replica = r, r, r, r
+	r.timer = roundTimer{clock: host.config.Clock, mailbox: &r.mailbox}
 	return r
 }
 
@@ -178,7 +169,7 @@ func (r *Replica) rememberSender(replicaID, nodeID uint64) {
 // loadState adopts a state whose rows and records the engine holds. It requires mutex and stateMutex.
 func (r *Replica) loadState(descriptor *wire.RangeDescriptor, appliedIndex uint64, state []byte) error {
 	r.setDescriptor(descriptor)
-	r.appliedIndex, r.encodedState = appliedIndex, state
+	r.applier.index, r.applier.encodedState = appliedIndex, state
 	if r.stateMachine == nil {
 		r.stateMachine = r.host.config.NewStateMachine(r)
 	}
@@ -209,12 +200,10 @@ func (r *Replica) shutDown() {
 	r.endLeadership()
 	r.raftStatus.Lead = raft.None
 	r.setRoute(r.GetDescriptor())
-	inbox := r.takeInbox(true)
+	inbox := r.mailbox.takeInbox(true)
 	r.rejectRequests(inbox.proposals, inbox.read)
-	r.clearGate()
-	if r.timer != nil {
-		r.timer.Stop()
-	}
+	r.gate.removeAll()
+	r.timer.stopTimer()
 }
 
 // raftStorage implements raft.Storage. Its methods run under the replica's mutex.
@@ -230,5 +219,5 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot returns only an index. The sender captures the state later, at that index or a higher one.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.replica.appliedIndex)}}, nil
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.replica.applier.index)}}, nil
 }

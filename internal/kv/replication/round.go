@@ -34,7 +34,7 @@ const (
 func (r *Replica) process() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	inbox := r.takeInbox(false)
+	inbox := r.mailbox.takeInbox(false)
 	if err := catchCorruption(func() error { return r.runRound(&inbox) }); err != nil {
 		r.host.stop(fmt.Errorf("range %x: %w", r.rangeID, err))
 	}
@@ -66,7 +66,7 @@ func (r *Replica) runRound(inbox *inbox) error {
 		return err
 	}
 	if inbox.hasTimerFired {
-		r.timerDeadline = 0
+		r.timer.deadline = 0
 	}
 	if inbox.blocksSnapshot {
 		r.follower.isLeaderSuspected = true
@@ -80,7 +80,7 @@ func (r *Replica) runRound(inbox *inbox) error {
 			return err
 		}
 	}
-	r.advanceGate()
+	r.gate.stepAdmitted()
 	proposals, read := inbox.proposals, inbox.read
 	inbox.proposals, inbox.read = nil, nil
 	r.admitRequests(proposals, read)
@@ -88,15 +88,15 @@ func (r *Replica) runRound(inbox *inbox) error {
 		return err
 	}
 
-	maintain := r.maintainFollower
+	maintain := r.follower.maintainFollower
 	if r.leader != nil {
-		maintain = r.maintainLeader
+		maintain = r.leader.maintainLeader
 	}
 	deadline, err := maintain(r.host.readClock(), inbox.hasPeerChange)
 	if err != nil {
 		return err
 	}
-	r.setTimer(deadline)
+	r.timer.setDeadline(deadline)
 	if err := r.drainReadyUntilInput(); err != nil || r.isShutDown {
 		return err
 	}
@@ -104,7 +104,7 @@ func (r *Replica) runRound(inbox *inbox) error {
 }
 
 // startRaft creates r.raft if it is nil. The library is never ticked, and its
-// CheckQuorum is off: support between nodes replaces its timers and its vote lease.
+// CheckQuorum is off: the liveness grants between nodes replace its timers and its vote lease.
 func (r *Replica) startRaft() (err error) {
 	if r.raft != nil {
 		return nil
@@ -114,7 +114,7 @@ func (r *Replica) startRaft() (err error) {
 		ElectionTick:              unusedElectionTimeout,
 		HeartbeatTick:             1,
 		Storage:                   raftStorage{r.log, r},
-		Applied:                   r.appliedIndex,
+		Applied:                   r.applier.index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  maxApplyBatchBytes,
@@ -170,24 +170,6 @@ func (r *Replica) observeRole() {
 	}
 }
 
-// setTimer leaves an earlier timer running, because a needless round is cheaper than a reset in each round.
-func (r *Replica) setTimer(deadline time.Duration) {
-	if deadline == noDeadline || r.timerDeadline != 0 && r.timerDeadline <= deadline {
-		return
-	}
-	r.timerDeadline = deadline
-	delay := max(deadline-r.host.readClock(), minTimerDelay)
-	if r.timer == nil {
-		r.timer = time.AfterFunc(delay, r.handleTimer)
-	} else {
-		r.timer.Reset(delay)
-	}
-}
-
-func (r *Replica) handleTimer() {
-	r.post(func(inbox *inbox) { inbox.hasTimerFired = true })
-}
-
 // drainReady performs the work that Raft has accumulated.
 func (r *Replica) drainReady() error {
 	for !r.isShutDown && r.raft.HasReady() {
@@ -198,7 +180,7 @@ func (r *Replica) drainReady() error {
 	return nil
 }
 
-// drainReadyUntilInput leaves further applies to the next round once that has
+// drainReadyUntilInput leaves further applies to the next round once the mailbox has
 // input. New entries then replicate while the earlier ones are applied.
 func (r *Replica) drainReadyUntilInput() error {
 	for !r.isShutDown && r.raft.HasReady() {
@@ -234,15 +216,17 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 			message.Responses = append(voteRequests, message.Responses...)
 			err = r.writeLog(message, offer)
 		case raftpb.MsgStorageApply:
-			err = r.applyEntries(message)
+			err = r.applier.applyEntries(message)
 		case raftpb.MsgSnap:
 			r.host.raftSnapshotSender.startSnapshot(r, message.GetTo())
 		default:
-			if r.leader != nil && r.leader.withholdCommitIndex(message, r.lease.getLeadership().isReady) {
-				continue
+			if l := r.leader; l != nil {
+				if l.withholdCommitIndex(message, r.lease.getLeadership().isReady) {
+					continue
+				}
+				l.trimRepeatedProbe(message)
+				l.recordAppend(message)
 			}
-			r.trimRepeatedProbe(message)
-			r.recordAppend(message)
 			if !r.sendRaftMessage(message) && message.GetType() == raftpb.MsgApp {
 				r.raft.ReportUnreachable(message.GetTo())
 			}
@@ -252,7 +236,7 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 		}
 	}
 	if r.leader != nil {
-		r.leader.completeReads(r.appliedIndex)
+		r.leader.completeReads(r.applier.index)
 	}
 	return nil
 }
@@ -315,6 +299,6 @@ func (r *Replica) truncateLog(index uint64) error {
 	if index > r.log.GetTruncatedIndex() && !r.LacksRows() {
 		err = r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error { return r.log.Truncate(batch, index) })
 	}
-	r.log.EvictEntries(r.appliedIndex)
+	r.log.EvictEntries(r.applier.index)
 	return err
 }

@@ -32,7 +32,8 @@ func (r *Replica) Split(ctx context.Context, firstGroupOfRight uint64) error {
 }
 
 // applySplit commits both halves in one batch. The rows stay where they are.
-func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) error {
+func (a *applier) applySplit(index uint64, left, right *wire.RangeDescriptor) error {
+	r := a.replica
 	rightReplica := r.host.lockReplica(right.RangeId, r.replicaID)
 	if rightReplica != nil {
 		defer rightReplica.mutex.Unlock()
@@ -66,7 +67,7 @@ func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) er
 		rightReplica.stateMutex.Lock()
 		defer rightReplica.stateMutex.Unlock()
 		rightReplica.needsSync = true
-		rightReplica.lacksRows.Store(r.LacksRows())
+		rightReplica.lostRows.lacksRows.Store(r.LacksRows())
 		if err := rightReplica.initialize(right, initialIndex, state, r.leader != nil); err != nil {
 			return err
 		}

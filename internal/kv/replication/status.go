@@ -43,7 +43,7 @@ func (h *Host) AvoidsLeadership() bool {
 func (r *Replica) HasAppliedWholeLog() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return !r.LacksRows() && r.appliedIndex >= r.log.GetLastIndex()
+	return !r.LacksRows() && r.applier.index >= r.log.GetLastIndex()
 }
 
 // GetStatus waits for the replica's current round, so a state machine must not call it.
@@ -54,14 +54,14 @@ func (r *Replica) GetStatus() Status {
 		Route:        r.GetRoute(),
 		Term:         r.hardState.Term,
 		CommitIndex:  r.hardState.Commit,
-		AppliedIndex: r.appliedIndex,
+		AppliedIndex: r.applier.index,
 		FirstIndex:   r.log.GetTruncatedIndex() + 1,
 	}
 	if r.leader == nil {
 		return status
 	}
 	status.Members = []MemberStatus{{Replica: findMember(r.GetDescriptor(), r.replicaID), MatchIndex: r.log.GetLastIndex(), IsLive: true, IsReplicating: true}}
-	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+	r.leader.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 		status.Members = append(status.Members, MemberStatus{
 			Replica:                   member,
 			MatchIndex:                progress.Match,

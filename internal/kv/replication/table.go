@@ -139,7 +139,7 @@ func (t *replicaTable) reserve(descriptor *wire.RangeDescriptor) error {
 	for _, replica := range t.listOverlappingLocked(descriptor) {
 		if !descriptor.ProvesMergeOf(replica.GetDescriptor()) {
 			err = fmt.Errorf("snapshot of range %x overlaps the replica of range %x", descriptor.RangeId, replica.rangeID)
-			replica.post(func(inbox *inbox) { inbox.blocksSnapshot = true })
+			replica.mailbox.post(func(inbox *inbox) { inbox.blocksSnapshot = true })
 		}
 	}
 	if err == nil {

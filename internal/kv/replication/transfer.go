@@ -52,7 +52,7 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 		return nil
 	}
 	target := r.GetDescriptor().FindReplica(nodeID)
-	if !r.canLead(target) {
+	if !r.leader.canLead(target) {
 		return fmt.Errorf("node %x is not a live voter of range %x with all its rows, a correct clock, and a fast disk and link", nodeID, r.rangeID)
 	}
 	if r.host.hasBacklog(nodeID) { // MsgTimeoutNow would time out behind the backlog, which costs an election.
@@ -67,21 +67,24 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 }
 
 // canLead accepts a member that avoids leadership only if this replica cannot serve at all.
-func (r *Replica) canLead(member *wire.ReplicaDescriptor) bool {
+func (l *leaderState) canLead(member *wire.ReplicaDescriptor) bool {
+	r := l.replica
 	return member != nil && member.Role == roleVoter && r.host.isMemberLive(member) &&
-		!r.leader.getMember(member.ReplicaId).lacksRows && (r.LacksRows() || !r.host.getPeer(member.NodeId).avoidsLeadership.Load())
+		!l.getMember(member.ReplicaId).lacksRows && (r.LacksRows() || !r.host.getPeer(member.NodeId).avoidsLeadership.Load())
 }
 
 // mustTransferLeadership reports whether the leader should begin a transfer without being asked.
-func (r *Replica) mustTransferLeadership() bool {
+func (l *leaderState) mustTransferLeadership() bool {
+	r := l.replica
 	return r.lease.getLeadership().transfer == nil && (r.host.avoidsLeadership.Load() || r.LacksRows())
 }
 
 // beginForcedTransfer reports whether the node's transferLimiter has postponed the transfer.
-func (r *Replica) beginForcedTransfer() (isPostponed bool) {
+func (l *leaderState) beginForcedTransfer() (isPostponed bool) {
+	r := l.replica
 	var targetID uint64
-	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
-		if r.canLead(member) && progress.Match >= r.appliedIndex {
+	l.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+		if l.canLead(member) && progress.Match >= r.applier.index {
 			targetID = member.ReplicaId
 		}
 	})
@@ -89,7 +92,7 @@ func (r *Replica) beginForcedTransfer() (isPostponed bool) {
 		return false
 	}
 	isDrained := r.host.config.IsDrained != nil && r.host.config.IsDrained()
-	isUrgent := isDrained || r.LacksRows() || len(r.leader.waiting) > 0 || r.hasPendingRequests()
+	isUrgent := isDrained || r.LacksRows() || len(l.waiting) > 0 || l.hasPendingRequests()
 	if !r.host.transferLimiter.allowTransfer(isUrgent) {
 		return true
 	}
@@ -98,14 +101,15 @@ func (r *Replica) beginForcedTransfer() (isPostponed bool) {
 }
 
 // leaveElectionToOthers steps down, and does not campaign for campaignBackoff.
-func (r *Replica) leaveElectionToOthers() {
-	r.stepDown()
-	r.election.campaignBackoffEndTime = r.host.readClock() + campaignBackoff
+func (l *leaderState) leaveElectionToOthers() {
+	l.replica.stepDown()
+	l.replica.election.campaignBackoffEndTime = l.replica.host.readClock() + campaignBackoff
 }
 
 // maintainTransfer may make the replica step down.
-func (r *Replica) maintainTransfer(now time.Duration) {
-	r.leader.isTransferPostponed = r.mustTransferLeadership() && r.beginForcedTransfer()
+func (l *leaderState) maintainTransfer(now time.Duration) {
+	r := l.replica
+	l.isTransferPostponed = l.mustTransferLeadership() && l.beginForcedTransfer()
 	current := r.lease.getLeadership()
 	transfer := current.transfer
 	if transfer == nil {
@@ -122,12 +126,12 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 	case hasFailed && current.hasSentTimeoutNow:
 		r.stepDown() // Only a new term can have a lease.
 	case hasFailed && r.host.linkMonitor.IsSlow() && r.GetDescriptor().HasMajority(r.host.isOtherMemberLive):
-		r.leaveElectionToOthers() // The entries are queued on the slow link. An election needs none of them.
+		l.leaveElectionToOthers() // The entries are queued on the slow link. An election needs none of them.
 	case hasFailed:
 		r.lease.updateLeadership(func(next *leadership) { next.transfer = nil })
-	case transfer.holdsProposals && !current.hasSentTimeoutNow && current.isReady && (r.appliedIndex == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
+	case transfer.holdsProposals && !current.hasSentTimeoutNow && current.isReady && (r.applier.index == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
 		var isTargetCurrent bool
-		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+		l.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 			isTargetCurrent = isTargetCurrent || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()
 		})
 		if isTargetCurrent {

@@ -43,10 +43,10 @@ func (h *Host) sendMessage(message *wire.RaftMessage) bool {
 // another goroutine if earlier entries are in flight, whose apply would otherwise wait.
 func (r *Replica) sendRaftMessage(message *raftpb.Message) bool {
 	converted := r.convertToWire(message)
-	if r.canBypassBacklog(converted) {
+	if r.leader != nil && r.leader.canBypassBacklog(converted) {
 		return r.host.sendMessageWith((*rpc.Client).Send, methodBypassingAppend, converted)
 	}
-	if converted.Index > r.appliedIndex && measureEntries(converted) >= minBackgroundSendBytes {
+	if converted.Index > r.applier.index && measureEntries(converted) >= minBackgroundSendBytes {
 		return r.host.sendMessageWith((*rpc.Client).SendInBackground, methodLogMessage, converted)
 	}
 	return r.host.sendMessage(converted)
@@ -110,7 +110,7 @@ func (h *Host) receiveMessage(message *wire.RaftMessage) {
 		replica = h.replicas.findOrCreate(h, message.RangeId, message.ToReplicaId)
 	}
 	if replica != nil {
-		replica.postMessage(message)
+		replica.mailbox.postMessage(message)
 	}
 }
 

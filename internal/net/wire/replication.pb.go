@@ -137,7 +137,7 @@ func (x *WriteCounter) GetValue() uint64 {
 	return 0
 }
 
-// NodeHeartbeat carries the support between two nodes that share ranges.
+// NodeHeartbeat carries the liveness grants between two nodes that share ranges.
 type NodeHeartbeat struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FromNodeId uint64                 `protobuf:"fixed64,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
@@ -145,8 +145,8 @@ type NodeHeartbeat struct {
 	// send_time is on the monotonic clock of the sender's incarnation.
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	SendTime    int64  `protobuf:"varint,4,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	// A liveness_grant_id other than 0 says that the sender supports the receiver,
-	// and last extended that support for the heartbeat that the echo fields name.
+	// A liveness_grant_id other than 0 names the sender's grant to the receiver,
+	// which the sender last extended for the heartbeat that the echo fields name.
 	LivenessGrantId uint64 `protobuf:"fixed64,5,opt,name=liveness_grant_id,json=livenessGrantId,proto3" json:"liveness_grant_id,omitempty"`
 	EchoIncarnation uint64 `protobuf:"fixed64,6,opt,name=echo_incarnation,json=echoIncarnation,proto3" json:"echo_incarnation,omitempty"`
 	EchoSendTime    int64  `protobuf:"varint,7,opt,name=echo_send_time,json=echoSendTime,proto3" json:"echo_send_time,omitempty"`
@@ -378,7 +378,7 @@ type RaftMessage struct {
 	Reject     bool         `protobuf:"varint,14,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint uint64       `protobuf:"varint,15,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte       `protobuf:"bytes,16,opt,name=context,proto3" json:"context,omitempty"`
-	// liveness_grant_id is the epoch for which a follower is bound to the leader of term, or 0.
+	// liveness_grant_id names the grant under which a follower is bound to the leader of term, or 0.
 	LivenessGrantId uint64 `protobuf:"fixed64,17,opt,name=liveness_grant_id,json=livenessGrantId,proto3" json:"liveness_grant_id,omitempty"`
 	// truncated_index is the last index that the leader has deleted from its log.
 	TruncatedIndex uint64 `protobuf:"varint,18,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// Duration is the length of the support that one heartbeat earns, and so of a failover.
+	// Duration is how long a grant lasts after a heartbeat, and so the length of a failover.
 	// It matches the time after which package rpc suspects a peer. See journal/design/write-stalls.md.
 	Duration = 700 * time.Millisecond
-	// GrantDuration is the part of Duration that the supported node relies on.
+	// GrantDuration is the part of Duration that the holder of a grant relies on.
 	// Leases are safe while no clock runs over 11% faster than another.
 	GrantDuration = Duration * 9 / 10
 	// TickInterval is the period of Link.Tick.
@@ -23,27 +23,27 @@ const (
 )
 
 var (
-	// heartbeatTimeout without a heartbeat makes a node decline support.
+	// heartbeatTimeout without a heartbeat makes a node decline extensions of the grant that it holds.
 	heartbeatTimeout = detector.Timeout{Base: 2 * HeartbeatInterval, RoundTripCount: 2}
-	// grantTimeout without an extension ends an epoch.
+	// grantTimeout without an extension ends a grant.
 	grantTimeout = detector.Timeout{Base: Duration, RoundTripCount: 2}
 )
 
-// Grant is the peer's promise that Epoch lasts at least until Expiry on this
+// Grant is the peer's promise that its grant with ID lasts at least until Expiry on this
 // node's monotonic clock. The zero value promises nothing.
 type Grant struct {
 	ID     uint64
 	Expiry time.Duration
 }
 
-// Covers reports whether a follower that bound itself in epoch is still bound at now.
+// Covers reports whether a follower that bound itself under grantID is still bound at now.
 func (g Grant) Covers(grantID uint64, now time.Duration) bool {
 	return grantID != 0 && grantID == g.ID && now < g.Expiry
 }
 
-// State is the support in both directions.
+// State holds the grants of both directions.
 type State struct {
-	// IssuedGrantID is this node's epoch of support for the peer, or 0 between epochs.
+	// IssuedGrantID is the ID of this node's grant to the peer, or 0 between grants.
 	IssuedGrantID uint64
 	Grant         Grant
 }
@@ -56,11 +56,11 @@ func (s State) IsLive() bool {
 // Link is one node's end of a pair.
 type Link struct {
 	incarnation uint64
-	// lastGrantID starts at the random incarnation, so a restart reuses no epoch.
+	// lastGrantID starts at the random incarnation, so a restart reuses no ID.
 	lastGrantID uint64
 	state       State
 
-	// These fields describe the last heartbeat that extended the support.
+	// These fields describe the last heartbeat that extended the issued grant.
 	peerIncarnation     uint64
 	peerSendTime        int64
 	extensionTime       time.Duration
@@ -70,18 +70,18 @@ type Link struct {
 	peerDelay           time.Duration
 }
 
-// NewLink returns a link without support. incarnation is random and below 1<<63.
+// NewLink returns a link without grants. incarnation is random and below 1<<63.
 func NewLink(incarnation uint64) Link {
 	return Link{incarnation: incarnation, lastGrantID: incarnation}
 }
 
-// GetState returns the current support.
+// GetState returns the current grants.
 func (l *Link) GetState() State {
 	return l.state
 }
 
 // SetPeerDelay scales the link's timeouts by the peer's delay (see package detector).
-// That only lengthens an epoch, and no Grant, so it cannot affect safety.
+// A delay lengthens only the issued grant, and not the held Grant, so it cannot affect safety.
 func (l *Link) SetPeerDelay(delay time.Duration) {
 	l.peerDelay = delay
 }
@@ -94,11 +94,11 @@ func (l *Link) isHeartbeatOverdue() bool {
 	return l.hasTimedOut(l.ticksSinceHeartbeat, heartbeatTimeout)
 }
 
-// FillHeartbeat sets the support fields of a heartbeat that is sent at now or later.
+// FillHeartbeat sets the liveness fields of a heartbeat that is sent at now or later.
 //
-// A node that can send but not receive cannot lead. It declines support as soon
+// A node that can send but not receive cannot lead. It declines extensions as soon
 // as it misses a heartbeat, so its followers are released about as early as if
-// it had stopped. It keeps declining after its own epoch has ended.
+// it had stopped. It keeps declining after the grant that it issued has ended.
 func (l *Link) FillHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
 	heartbeat.Incarnation = l.incarnation
 	heartbeat.SendTime = int64(now)
@@ -108,12 +108,12 @@ func (l *Link) FillHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
 	heartbeat.DeclinesGrant = l.isHeartbeatOverdue()
 }
 
-// ReceiveHeartbeat begins or extends the support for the peer. It reports whether
+// ReceiveHeartbeat begins or extends the grant to the peer. It reports whether
 // the peer should get a heartbeat at once.
 //
-// An epoch belongs to one incarnation of the peer. Heartbeats from another are
+// A grant belongs to one incarnation of the peer. Heartbeats from another are
 // ignored, so a peer that restarts loses its followers like one that stays down.
-// Ending the epoch at once would be unsafe, because the heartbeat may be a
+// Ending the grant at once would be unsafe, because the heartbeat may be a
 // delayed one from the previous incarnation.
 func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) (needsReply bool) {
 	beginsGrant := l.state.IssuedGrantID == 0
@@ -137,7 +137,7 @@ func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration
 	return needsReply
 }
 
-// Tick ends the epoch after Duration without an extension.
+// Tick ends the issued grant after Duration without an extension.
 //
 // Safety needs only the clock. The tick count discounts time in which this
 // process did not run, so that a node that was paused or starved of CPU reads

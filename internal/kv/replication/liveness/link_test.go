@@ -18,7 +18,7 @@ func newHeartbeat(sender *Link, now time.Duration) *wire.NodeHeartbeat {
 	return heartbeat
 }
 
-// connectLinks returns two links that support each other since time 0.
+// connectLinks returns two links that have been live since time 0.
 func connectLinks() (leader, follower *Link) {
 	leader, follower = new(NewLink(1000)), new(NewLink(2000))
 	follower.ReceiveHeartbeat(newHeartbeat(leader, 0), 0)

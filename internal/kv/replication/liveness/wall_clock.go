@@ -10,7 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/quorum"
 )
 
-// maxMajoritySpread is the distance from the median within which a clock supports it. Drift stays below it.
+// maxMajoritySpread is the distance from the median within which a clock agrees with it. Drift stays below it.
 const maxMajoritySpread = int64(5 * MaxClockOffset)
 
 // WallClock is the wall clock on which a node agrees with its peers, so that no single wrong clock is used.
