@@ -15,7 +15,9 @@ func newPopulateCommand() *cobra.Command {
 	var benchmark bench.Populate
 	command := newSharedCaseCommand("populate", "Create a tree of files for bench metadata and bench list-df", &benchmark)
 	addTreeFlags(command.Flags(), &benchmark.Tree)
-	addGoClientFlags(command.Flags(), &benchmark.Clients)
+	benchmark.OpenSession = addGoClientFlags(command.Flags(), &benchmark.Clients).openSession
+	cobra.CheckErr(command.Flags().MarkDeprecated("leases", "populate takes no read leases"))
+	command.Flags().IntVar(&benchmark.UnverifiedPercent, "unverified-percent", 0, "percentage of the directories that the final check omits")
 	command.Flags().IntVar(&benchmark.WorkerCount, "workers", 64, "number of concurrent workers of each participant")
 	return command
 }
@@ -50,7 +52,7 @@ func addPaceFlags(flags *pflag.FlagSet, pace *bench.Pace) {
 	addDurationFlag(flags, &pace.Duration, "duration", 10*time.Second, "time to make calls")
 }
 
-func addGoClientFlags(flags *pflag.FlagSet, clients *bench.Clients) {
+func addGoClientFlags(flags *pflag.FlagSet, clients *bench.Clients) *connectionOptions {
 	var options connectionOptions
 	options.addFlags(flags)
 	flags.IntVar(&clients.ClientCount, "clients", 0, "number of Go clients with which each participant makes the measured calls; 0 uses the mounts")
@@ -63,4 +65,5 @@ func addGoClientFlags(flags *pflag.FlagSet, clients *bench.Clients) {
 		clientConfig.UsesLeases = *usesLeases
 		return client.Connect(ctx, clientConfig)
 	}
+	return &options
 }

@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/acl"
+	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// MaxImportedFileSize bounds a regular file in an Import. A longer write must be able to take the staged path when its range is busy.
+// MaxImportedFileSize bounds the data of a regular file in an Import. A longer write must be able to take the staged path when its range is busy.
 const MaxImportedFileSize = 32 << 10
 
 // Import describes a complete inode that is no directory.
@@ -46,40 +47,92 @@ func (a *attempt) checkReplacement(credentials Credentials, entry locatedEntry, 
 	return err
 }
 
-// ImportEntry creates imported under name in one transaction, with the permission checks of the separate
-// calls. It replaces an entry that replacement allows.
-func (f *FileSystem) ImportEntry(ctx context.Context, credentials Credentials, parent uint64, name string, imported Import, replacement Replacement) (attributes *Attributes, _ error) {
-	if err := imported.validate(credentials); err != nil {
+// NamedImport is an Import with its entry.
+type NamedImport struct {
+	Import
+	Name        string
+	Replacement Replacement
+}
+
+// ImportEntry is ImportEntries for one entry.
+func (f *FileSystem) ImportEntry(ctx context.Context, credentials Credentials, parent uint64, name string, imported Import, replacement Replacement) (*Attributes, error) {
+	created, err := f.ImportEntries(ctx, credentials, parent, []NamedImport{{imported, name, replacement}})
+	if err != nil {
 		return nil, err
 	}
-	if _, hasACL := imported.Xattrs[acl.AccessName]; hasACL {
-		if err := f.checkACLsEnabled(ctx); err != nil {
+	return created[0], nil
+}
+
+// ImportEntries creates imports in parent, all or none, with the permission checks of the separate calls. The names must differ.
+func (f *FileSystem) ImportEntries(ctx context.Context, credentials Credentials, parent uint64, imports []NamedImport) ([]*Attributes, error) {
+	modes := make([]uint32, len(imports))
+	for index, imported := range imports {
+		if err := imported.validate(credentials); err != nil {
+			return nil, err
+		}
+		if _, hasACL := imported.Xattrs[acl.AccessName]; hasACL {
+			if err := f.checkACLsEnabled(ctx); err != nil {
+				return nil, err
+			}
+		}
+		modes[index] = imported.Attributes.Mode
+	}
+	var records []accessRecord
+	var outcome *wire.Outcome
+	if err := f.allocator.createWithNewInodes(ctx, parent, modes, func(inodes []uint64) (err error) {
+		outcome, err = f.runTransaction(ctx, parent, func(a *attempt) (err error) {
+			records, err = a.addImportedEntries(credentials, parent, inodes, imports)
+			return err
+		})
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	created := make([]*Attributes, len(imports))
+	for index, imported := range imports {
+		attributes, source := makeNewAttributes(records[index], 1, outcome), imported.Attributes
+		attributes.Size, attributes.AccessTime, attributes.ModifyTime = source.Size, source.AccessTime, source.ModifyTime
+		created[index] = attributes
+	}
+	return created, nil
+}
+
+func (a *attempt) addImportedEntries(credentials Credentials, parent uint64, inodes []uint64, imports []NamedImport) ([]accessRecord, error) {
+	keys := []storeKey{makeAccessKey(parent)}
+	for _, imported := range imports {
+		if err := validateName(imported.Name); err != nil {
+			return nil, err
+		}
+		keys = append(keys, makeEntryKey(parent, imported.Name))
+	}
+	if err := a.loadValues(keys...); err != nil {
+		return nil, err
+	}
+	records := make([]accessRecord, len(imports))
+	for index, imported := range imports {
+		entry, err := a.getEntry(credentials, parent, imported.Name)
+		if err != nil {
+			return nil, err
+		}
+		if err := a.checkReplacement(credentials, entry, imported.Replacement); err != nil {
+			return nil, err
+		}
+		if records[index], err = a.addImportedInode(credentials, entry.directory, inodes[index], imported.Import); err != nil {
+			return nil, err
+		}
+		a.setEntry(entry, Entry{Inode: inodes[index], Type: records[index].getType()})
+		if err := a.dropLink(entry); err != nil {
 			return nil, err
 		}
 	}
-	err := f.allocator.createWithNewInode(ctx, parent, imported.Attributes.Mode, func(inode uint64) error {
-		var access accessRecord
-		outcome, err := f.runTransaction(ctx, parent, func(a *attempt) error {
-			entry, err := a.getEntry(credentials, parent, name)
-			if err != nil {
-				return err
-			}
-			if err := a.checkReplacement(credentials, entry, replacement); err != nil {
-				return err
-			}
-			if access, err = a.addImportedInode(credentials, entry.directory, inode, imported); err != nil {
-				return err
-			}
-			a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
-			return a.dropLink(entry)
-		})
-		if err == nil {
-			attributes = makeNewAttributes(access, 1, outcome)
-			attributes.Size, attributes.AccessTime, attributes.ModifyTime = imported.Attributes.Size, imported.Attributes.AccessTime, imported.Attributes.ModifyTime
-		}
-		return err
-	})
-	return attributes, err
+	return records, nil
+}
+
+func (i Import) countDataBytes() (byteCount int) {
+	for _, data := range i.DataByOffset {
+		byteCount += len(data)
+	}
+	return byteCount
 }
 
 func (i Import) validate(credentials Credentials) error {
@@ -92,12 +145,12 @@ func (i Import) validate(credentials Credentials) error {
 	switch fileType := i.Attributes.Mode & syscall.S_IFMT; {
 	case fileType == syscall.S_IFLNK:
 		return validatePath(i.Target)
-	case fileType == syscall.S_IFDIR || i.Attributes.Size > MaxImportedFileSize:
-		return fmt.Errorf("cannot import mode %#o with %d bytes in one transaction: %w", i.Attributes.Mode, i.Attributes.Size, syscall.EINVAL)
+	case fileType == syscall.S_IFDIR || i.countDataBytes() > MaxImportedFileSize:
+		return fmt.Errorf("cannot import mode %#o with %d bytes in one transaction: %w", i.Attributes.Mode, i.countDataBytes(), syscall.EINVAL)
 	case fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK:
 		return credentials.checkDeviceCreation()
 	default:
-		return nil
+		return content.ValidateSpan(i.Attributes.Size, 0)
 	}
 }
 

@@ -27,14 +27,21 @@ func (a *attempt) requireUnusedInode(inode uint64) error {
 	return err
 }
 
-// createWithNewInode calls create with a number for a child of parent, and with another block's while that is in use.
+// createWithNewInode is createWithNewInodes for one inode.
 func (a *inodeAllocator) createWithNewInode(ctx context.Context, parent uint64, mode uint32, create func(inode uint64) error) error {
+	return a.createWithNewInodes(ctx, parent, []uint32{mode}, func(inodes []uint64) error { return create(inodes[0]) })
+}
+
+// createWithNewInodes calls create with the number of a child of parent for each of modes, and with another block's while one is in use.
+func (a *inodeAllocator) createWithNewInodes(ctx context.Context, parent uint64, modes []uint32, create func(inodes []uint64) error) (err error) {
+	inodes := make([]uint64, len(modes))
 	for {
-		inode, err := a.allocateInode(ctx, parent, mode)
-		if err != nil {
-			return err
+		for index, mode := range modes {
+			if inodes[index], err = a.allocateInode(ctx, parent, mode); err != nil {
+				return err
+			}
 		}
-		if err := create(inode); !errors.Is(err, errInodeExists) {
+		if err := create(inodes); !errors.Is(err, errInodeExists) {
 			return err
 		}
 		if err := a.mutex.Lock(ctx); err != nil {

@@ -70,3 +70,25 @@ func TestReferenceReadVerifiesEveryMount(t *testing.T) {
 	t.Parallel()
 	assert.EqualValues(t, 4, runParticipants(t, "reference-read", "--file-size=21MB")["verified_file_count"])
 }
+
+func TestPopulateCompletesAnInterruptedTreeThroughEitherInterface(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	countCreatedFiles := func(arguments ...string) float64 {
+		command := c.newClientCommand(nil, append([]string{"bench", "populate", "--json", c.getMountPath(0, ""), c.getMountPath(1, "")}, arguments...)...)
+		command.Stderr = t.Output()
+		output, err := command.Output()
+		require.NoError(t, err)
+		var metrics map[string]float64
+		require.NoError(t, json.Unmarshal(output, &metrics))
+		return metrics["file_count"]
+	}
+	require.EqualValues(t, 500, countCreatedFiles("--files=500", "--clients=2"))
+	for _, clientsFlag := range []string{"--clients=0", "--clients=1"} {
+		for _, name := range []string{"shard-01.dat", "shard-99.dat"} {
+			require.NoError(t, os.Remove(c.getMountPath(0, "tree/project-0/sample-1/"+name)))
+		}
+		assert.EqualValues(t, 100, countCreatedFiles("--files=500", clientsFlag))
+	}
+	assert.EqualValues(t, 200, countCreatedFiles("--files=700", "--clients=1"))
+}

@@ -117,9 +117,14 @@ func (c Clients) connectClient(ctx context.Context, run *caseRun) (*client.Clien
 		return nil, err
 	}
 	if _, err := connected.Stat(ctx, run.getRelativePath("")); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s must be the root of the cluster that the clients use: %w", run.mounts[0], err), connected.Close())
+		return nil, errors.Join(run.newRootError(err), connected.Close())
 	}
 	return connected, nil
+}
+
+// newRootError explains why a client has not found the run directory.
+func (r *caseRun) newRootError(err error) error {
+	return fmt.Errorf("%s must be the root of the cluster that the clients use: %w", r.mounts[0], err)
 }
 
 // getRelativePath is getPath for an accessor.

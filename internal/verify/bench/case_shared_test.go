@@ -110,3 +110,12 @@ func TestHistogramPercentileIsWithinOneBucket(t *testing.T) {
 		assert.InDelta(t, expected*1.011, latencies.getMilliseconds(percent), expected*0.011)
 	}
 }
+
+func TestPopulateDetectsIncorrectData(t *testing.T) {
+	mount, benchmark := mountAccessor(populateTestTree(t)), Populate{Tree: testTree}
+	for fileIndex, offset := range map[int]int64{0: sparseFileSize - 8, 1: smallWriteSize, filledFileCount: 0} {
+		require.NoError(t, benchmark.verifyData(mount, 1, fileIndex))
+		require.NoError(t, mount.writeFile(t.Context(), testTree.getFilePath(1, fileIndex), os.O_WRONLY, make([]byte, 8), offset))
+		assert.ErrorIs(t, benchmark.verifyData(mount, 1, fileIndex), errMismatch)
+	}
+}

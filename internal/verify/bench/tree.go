@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 	sparseFileSize  = 1_900_000_000
 )
 
-// Tree is a set of files that outlasts a run. Each name and size follows from its fields.
+// Tree is a set of files that outlasts a run. Each name, size and byte follows from its fields.
 type Tree struct {
 	// Name is the directory of the tree, in the root of a mount.
 	Name      string
@@ -67,6 +69,17 @@ func getTreeFileSize(fileIndex int) int64 {
 	default:
 		return 0
 	}
+}
+
+// getFileData returns the bytes with which a file ends, and their offset. The rest of the file is a hole.
+func (t Tree) getFileData(directoryIndex, fileIndex int) (data []byte, offset int64) {
+	size := getTreeFileSize(fileIndex)
+	if size == 0 {
+		return nil, 0
+	}
+	data = make([]byte, smallWriteSize)
+	workload.NewKeystream(t.Name).Fill(data, int64(directoryIndex*filledFileCount+fileIndex)*smallWriteSize)
+	return data, size - smallWriteSize
 }
 
 // drawSkewedIndex returns an index below count, with a probability close to
