@@ -47,8 +47,10 @@ func runRemove(ctx context.Context, options removeOptions, arguments []string) (
 		if namesParent(strings.TrimRight(targets[index].path, "/")) {
 			return fmt.Errorf(`%q is the root or ends in "." or "..", and cannot be removed`, argument)
 		}
-		if !targets[index].isCluster && !mountedpath.IsEntryInMount(argument) { // For cp, such a path is local.
-			return fmt.Errorf("path %q must start with %q or be inside a mount, because rm removes only files of the cluster", argument, clusterPrefix)
+		if !targets[index].isCluster {
+			if err := checkMountedEntry(strings.TrimRight(argument, "/")); err != nil {
+				return err
+			}
 		}
 	}
 	var cluster *client.Client
@@ -68,20 +70,29 @@ func runRemove(ctx context.Context, options removeOptions, arguments []string) (
 	return err
 }
 
+// checkMountedEntry fails unless the local path is an entry of a directory in a mount, and no mount point.
+func checkMountedEntry(path string) error {
+	if info, err := os.Lstat(path); err == nil && info.IsDir() {
+		if isMountPoint, err := mountinfo.Mounted(path); err != nil {
+			return err
+		} else if isMountPoint {
+			return fmt.Errorf("%s is a mount point, and cannot be removed", path)
+		}
+	}
+	if !mountedpath.IsEntryInMount(path) { // For cp, such a path is local.
+		return fmt.Errorf("path %q must start with %q or be inside a mount, because rm removes only files of the cluster", path, clusterPrefix)
+	}
+	return nil
+}
+
 func removeMountedPath(path string, isRecursive bool) error {
 	if info, err := os.Lstat(path); err != nil || !info.IsDir() {
 		return os.Remove(path)
 	}
-	switch isMountPoint, err := mountinfo.Mounted(path); {
-	case err != nil:
-		return err
-	case isMountPoint:
-		return fmt.Errorf("%s is a mount point, and cannot be removed", path)
-	case !isRecursive:
+	if !isRecursive {
 		return fmt.Errorf("%s is a directory, which needs -r", path)
-	default:
-		return os.RemoveAll(path)
 	}
+	return os.RemoveAll(path)
 }
 
 func removePath(ctx context.Context, cluster *client.Client, path string, isRecursive bool) error {

@@ -48,7 +48,8 @@ func TestCommandsOnPathsInAMount(t *testing.T) {
 	} {
 		assertFailure(t, user.newCommand(strings.Fields(arguments)...), expectedMessage)
 	}
-	assertFailure(t, c.newClientCommand(nil, "rm", "-r", c.getMountPath(0, "")), "be inside a mount")
+	assertFailure(t, c.newClientCommand(nil, "rm", "-r", c.getMountPath(0, "")), "is a mount point")
+	assertFailure(t, c.newClientCommand(nil, "rm", "-r", t.TempDir()), "be inside a mount")
 
 	requireSuccess(t, user.newCommand("cp", "foreign", "copy"))
 	requireSuccess(t, user.newCommand("cp", "-r", "copy", "second"))
