@@ -33,7 +33,7 @@ func OpenLocal(path string, shardIndex int) (Location, error) {
 	if err != nil {
 		return Location{}, fmt.Errorf("open directory %q: %w", parentPath, err)
 	}
-	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1), exchangePaths: exchangePaths}
+	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1), renameInDirectory: descriptor.renameChild}
 	return Location{parent: localDirectory{parent, tree}, name: name}, nil
 }
 
@@ -109,8 +109,8 @@ func (e *entry) readACL(path string) error {
 // localTree is what the directories below one Location share.
 type localTree struct {
 	rootPath, temporaryPrefix string
-	// exchangePaths is a field so that a test can change a file just before its replacement.
-	exchangePaths func(firstPath, secondPath string) error
+	// renameInDirectory is a field so that a test can change a file just before its replacement.
+	renameInDirectory func(parent descriptor, oldName, newName string, flags uint) error
 }
 
 // localDirectory implements writableDirectory.

@@ -1,6 +1,7 @@
 package treecopy
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,7 +17,11 @@ import (
 // The copy that follows a killed one can thus tell whether it may remove that file.
 const timeSuffixFormat = "@%d.%d"
 
-var errOpenForWriting = errors.New("the destination is open for writing, and its replacement would lose the later writes")
+var (
+	errOpenForWriting = errors.New("the destination is open for writing, and its replacement would lose the later writes")
+	// errUnverifiable is wrapped together with its cause.
+	errUnverifiable = errors.New("the replacement of the older destination could lose a concurrent change, so remove it or copy it without --update")
+)
 
 // displacedFileError reports a destination file that must stay under a temporary name.
 type displacedFileError struct{ temporaryName string }
@@ -25,14 +30,26 @@ func (e displacedFileError) Error() string {
 	return fmt.Sprintf("a destination file changed during its replacement, and is kept in its directory as %q: rename or remove it", e.temporaryName)
 }
 
-func exchangePaths(firstPath, secondPath string) error {
-	return unix.Renameat2(unix.AT_FDCWD, firstPath, unix.AT_FDCWD, secondPath, unix.RENAME_EXCHANGE)
+func (d descriptor) renameChild(oldName, newName string, flags uint) error {
+	return unix.Renameat2(int(d), oldName, int(d), newName, flags)
 }
 
 func (d localDirectory) renameEntry(target targetName, oldName, newName string, flags uint) error {
 	return os.NewSyscallError("rename", target.changeParent(func() error {
-		return unix.Renameat2(int(d.descriptor), oldName, int(d.descriptor), newName, flags)
+		return d.renameInDirectory(d.descriptor, oldName, newName, flags)
 	}))
+}
+
+// renameExclusively gives EEXIST if newName exists.
+func (d localDirectory) renameExclusively(target targetName, oldName, newName string) error {
+	// A filesystem without the flags of renameat2, such as NFS, gives EINVAL.
+	if err := d.renameEntry(target, oldName, newName, unix.RENAME_NOREPLACE); !errors.Is(err, unix.EINVAL) {
+		return err
+	}
+	if err := target.changeParent(func() error { return unix.Linkat(int(d.descriptor), oldName, int(d.descriptor), newName, 0) }); err != nil {
+		return os.NewSyscallError("link", err)
+	}
+	return d.removeTemporaryFile(target, oldName, nil)
 }
 
 // replaceEntry lets create complete an entry under a temporary path, and moves it to target if target.replacement allows that.
@@ -62,8 +79,7 @@ func (d localDirectory) removeTemporaryFile(target targetName, temporaryName str
 }
 
 func (d localDirectory) replaceOlderEntry(target targetName, temporaryName string) error {
-	// A filesystem without the flags of renameat2, such as NFS, gives EINVAL.
-	if err := d.renameEntry(target, temporaryName, target.name, unix.RENAME_NOREPLACE); !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.EINVAL) {
+	if err := d.renameExclusively(target, temporaryName, target.name); !errors.Is(err, unix.EEXIST) {
 		return err
 	}
 	maxModifyTime := *target.replacement.MaxModifyTime
@@ -73,8 +89,8 @@ func (d localDirectory) replaceOlderEntry(target targetName, temporaryName strin
 		temporaryName, err = markedName, d.exchangeOlderEntry(target, markedName)
 	}
 	if errors.Is(err, unix.EINVAL) {
-		if err = d.checkModifyTime(target.name, maxModifyTime); err == nil || errors.Is(err, unix.ENOENT) {
-			err = d.renameEntry(target, temporaryName, target.name, 0)
+		if err = d.checkModifyTime(target.name, maxModifyTime); err == nil {
+			err = fmt.Errorf("the filesystem lacks RENAME_EXCHANGE: %w", errUnverifiable)
 		}
 	}
 	if errors.As(err, &displacedFileError{}) {
@@ -89,15 +105,13 @@ func (d localDirectory) replaceOlderEntry(target targetName, temporaryName strin
 // displaced file can no longer be opened by its name. The first check only makes a reversal rare.
 func (d localDirectory) exchangeOlderEntry(target targetName, temporaryName string) error {
 	maxModifyTime := *target.replacement.MaxModifyTime
-	exchangeEntries := func() error {
-		return target.changeParent(func() error { return d.exchangePaths(d.getChildPath(temporaryName), d.getChildPath(target.name)) })
-	}
+	exchangeEntries := func() error { return d.renameEntry(target, temporaryName, target.name, unix.RENAME_EXCHANGE) }
 	err := d.checkDispensable(target.name, maxModifyTime)
 	if err == nil {
-		err = os.NewSyscallError("rename", exchangeEntries())
+		err = exchangeEntries()
 	}
 	if errors.Is(err, unix.ENOENT) {
-		return d.renameEntry(target, temporaryName, target.name, unix.RENAME_NOREPLACE)
+		return d.renameExclusively(target, temporaryName, target.name)
 	} else if err != nil {
 		return err
 	}
@@ -118,11 +132,8 @@ func (d localDirectory) checkDispensable(name string, maxModifyTime time.Time) e
 		return err
 	}
 	defer opened.close()
-	hasWriter := opened.hasWriter() // In the reverse order, a writer could write and close between the two checks.
-	if err := opened.checkModifyTime("", maxModifyTime); err != nil || !hasWriter {
-		return err
-	}
-	return errOpenForWriting
+	writerErr := opened.checkNoWriter() // In the reverse order, a writer could write and close between the two checks.
+	return cmp.Or(opened.checkModifyTime("", maxModifyTime), writerErr)
 }
 
 // checkModifyTime gives EEXIST if name was modified after maxModifyTime.
@@ -140,19 +151,25 @@ func (d descriptor) checkModifyTime(name string, maxModifyTime time.Time) error 
 	}
 }
 
-// hasWriter reports a regular file that is open or mapped for writing, because the kernel refuses a read lease on it.
-// Only the owner and root get that answer.
-func (d descriptor) hasWriter() bool {
+// checkNoWriter fails for a regular file unless the kernel grants a read lease, which it refuses while
+// the file is open or mapped for writing. Only root, and the owner if it may read the file, can ask.
+func (d descriptor) checkNoWriter() error {
 	if existing, err := d.findEntry(context.Background(), ""); err != nil || !existing.IsRegular() {
-		return false
+		return err
 	}
 	opened, err := d.reopenFile("")
-	if err != nil {
-		return false
+	if err == nil {
+		defer opened.Close()
+		_, err = unix.FcntlInt(opened.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	}
-	defer opened.Close()
-	_, err = unix.FcntlInt(opened.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	return errors.Is(err, unix.EAGAIN)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, unix.EAGAIN):
+		return errOpenForWriting
+	default:
+		return fmt.Errorf("look for writers with F_SETLEASE: %w: %w", err, errUnverifiable)
+	}
 }
 
 func (d localDirectory) removeTemporaryFiles(entries, sourceEntries map[string]*entry) (displacedErr error) {

@@ -39,14 +39,14 @@ func runUpdate(t *testing.T, source, destination Location) (failures error) {
 
 // runWithHooks calls one hook before each exchange.
 func (u localUpdate) runWithHooks(t *testing.T, hooks ...func() error) error {
-	u.destination.parent.(localDirectory).exchangePaths = func(firstPath, secondPath string) error {
-		if len(hooks) > 0 {
+	u.destination.parent.(localDirectory).renameInDirectory = func(parent descriptor, oldName, newName string, flags uint) error {
+		if flags == unix.RENAME_EXCHANGE && len(hooks) > 0 {
 			if err := hooks[0](); err != nil {
 				return err
 			}
 			hooks = hooks[1:]
 		}
-		return exchangePaths(firstPath, secondPath)
+		return parent.renameChild(oldName, newName, flags)
 	}
 	return runUpdate(t, u.source, u.destination)
 }
@@ -68,14 +68,44 @@ func (u localUpdate) listContents(t *testing.T) (contents []string) {
 }
 
 func TestUpdateReplacesAnOlderLocalFile(t *testing.T) {
-	for _, exchangeErr := range []error{nil, unix.EINVAL} {
-		u := newLocalUpdate(t)
-		require.NoError(t, u.runWithHooks(t, func() error { return exchangeErr }))
-		assert.Equal(t, []string{"source"}, u.listContents(t))
-	}
 	u := newLocalUpdate(t)
+	require.NoError(t, u.runWithHooks(t))
+	assert.Equal(t, []string{"source"}, u.listContents(t))
+
+	u = newLocalUpdate(t)
 	require.NoError(t, u.runWithHooks(t, func() error { return os.Remove(u.path) }))
 	assert.Equal(t, []string{"source"}, u.listContents(t))
+}
+
+// runWithoutRenameFlags emulates NFS. It calls hook before each rename.
+func (u localUpdate) runWithoutRenameFlags(t *testing.T, hook func() error) error {
+	u.destination.parent.(localDirectory).renameInDirectory = func(parent descriptor, oldName, newName string, flags uint) error {
+		if assert.NoError(t, hook()); flags != 0 {
+			return unix.EINVAL
+		}
+		return parent.renameChild(oldName, newName, flags)
+	}
+	return runUpdate(t, u.source, u.destination)
+}
+
+func TestUpdateWithoutRenameFlagsOnlyCreatesFiles(t *testing.T) {
+	u, skipHook := newLocalUpdate(t), func() error { return nil }
+	require.ErrorIs(t, u.runWithoutRenameFlags(t, skipHook), errUnverifiable)
+	assert.Equal(t, []string{"older"}, u.listContents(t))
+
+	require.NoError(t, os.Remove(u.path))
+	require.NoError(t, u.runWithoutRenameFlags(t, skipHook))
+	assert.Equal(t, []string{"source"}, u.listContents(t))
+
+	require.NoError(t, os.Remove(u.path))
+	require.NoError(t, u.runWithoutRenameFlags(t, u.newWriteHook("created")))
+	assert.Equal(t, []string{"created"}, u.listContents(t))
+}
+
+func TestUpdateWithoutExchangeKeepsAnOlderLocalFile(t *testing.T) {
+	u := newLocalUpdate(t)
+	require.ErrorIs(t, u.runWithHooks(t, func() error { return unix.EINVAL }), errUnverifiable)
+	assert.Equal(t, []string{"older"}, u.listContents(t))
 }
 
 func TestUpdateKeepsALocalFileThatChangesAfterItsCheck(t *testing.T) {
