@@ -35,7 +35,8 @@ func newCopyCommand() *cobra.Command {
 		Long: `Copy one file. nereid:/PATH names a file in the cluster, and anything else a
 local file. If DESTINATION is a directory, the copy gets the name of SOURCE.
 
-The destination appears atomically, with the permissions of the source less the
+The destination changes atomically. An existing one must be writable, and keeps
+its owner, mode and ACL. A new one gets the permissions of the source less the
 umask. A source in the cluster is read at one instant, and may be in
 DIRECTORY/.snapshots/NAME.
 
@@ -54,7 +55,7 @@ If it ends in a slash, the copy is made inside it. A repeated copy resumes.`,
 	return command
 }
 
-// pendingFile is a destination that appears at Commit.
+// pendingFile is a destination that appears or changes at Commit.
 type pendingFile interface {
 	io.Writer
 	Commit() error
@@ -142,7 +143,7 @@ func (l location) createFile(ctx context.Context, cluster *client.Client, source
 	}
 	path := l.path
 	info, err := stat(path)
-	// Stat does not enter a snapshot, where BeginReplace gives EROFS.
+	// Stat does not enter a snapshot, where BeginWrite gives EROFS.
 	mayBeInSnapshot := l.isCluster && errors.Is(err, fs.ErrNotExist) && strings.Contains(path, "/.snapshots/")
 	if err == nil && info.IsDir() || mayBeInSnapshot && strings.HasSuffix(path, "/") {
 		path = strings.TrimSuffix(path, "/") + "/" + filepath.Base(sourceName)
@@ -160,9 +161,27 @@ func (l location) createFile(ctx context.Context, cluster *client.Client, source
 		}
 	}
 	if l.isCluster {
-		return cluster.BeginReplace(ctx, path, permissions)
+		return beginOverwrite(cluster.BeginWrite(ctx, path, permissions))
 	}
 	return createLocalFile(path, permissions)
+}
+
+// fileTransaction changes a file in place, so that its inode stays.
+type fileTransaction interface {
+	pendingFile
+	Truncate(size int64) error
+}
+
+// beginOverwrite takes the results of the call that has begun transaction, and adds the removal of the old bytes.
+func beginOverwrite(transaction fileTransaction, err error) (pendingFile, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := transaction.Truncate(0); err != nil {
+		transaction.Abort()
+		return nil, err
+	}
+	return transaction, nil
 }
 
 func newProgressBar(source fs.FileInfo) *progressbar.ProgressBar {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/fs/mountedpath"
+	"github.com/nereidfs/nereid/internal/fs/treecopy"
 )
 
 // createLocalFile starts the local destination of a copy. It follows a symbolic link, as cp(1) does.
@@ -27,6 +29,13 @@ func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) 
 		if descriptor, isFound := findDescriptorLink(path); isFound {
 			return openDescriptorFile(path, info, descriptor)
 		}
+		if mountedpath.IsInMount(path) {
+			return beginOverwrite(mountedpath.BeginWrite(path))
+		}
+		if err := treecopy.CheckOverwrite(path); err != nil {
+			return nil, err
+		}
+		permissions = 0o600 // Commit sets those of the existing file.
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
@@ -101,6 +110,9 @@ func (f *temporaryFile) Write(data []byte) (int, error) {
 }
 
 func (f *temporaryFile) Commit() error {
+	if err := treecopy.PrepareOverwrite(f.destinationPath, f.file); err != nil {
+		return err
+	}
 	if err := f.file.Sync(); err != nil {
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 // writeLength is the chunk size. A pipe supplies 64 KiB at a time, and each write is a FUSE request.
@@ -17,8 +15,7 @@ const writeLength = 4 << 20
 
 // WriteFile writes input to the file at path from offset, as one transaction. A new file appears only with all its bytes.
 func WriteFile(path string, input io.Reader, offset int64) error {
-	// O_NONBLOCK keeps the open of a FIFO from waiting for a reader.
-	existing, err := os.OpenFile(path, os.O_WRONLY|unix.O_NONBLOCK, 0)
+	existing, err := openForWriting(path)
 	if errors.Is(err, unix.ENOENT) && !os.IsPathSeparator(path[len(path)-1]) {
 		return createFile(followSymlinks(path), input, offset)
 	} else if err != nil {
@@ -54,10 +51,9 @@ func createFile(path string, input io.Reader, offset int64) error {
 
 // writeTransaction leaves the abort after an error to the close of file.
 func writeTransaction(file *os.File, input io.Reader, offset int64) error {
-	if err := unix.IoctlSetInt(int(file.Fd()), mount.IoctlBegin, 0); errors.Is(err, unix.ENOTTY) {
-		return fmt.Errorf("%s is not a regular file of a Nereid mount", file.Name())
-	} else if err != nil {
-		return &os.PathError{Op: "begin", Path: file.Name(), Err: err}
+	transaction, err := beginTransaction(file)
+	if err != nil {
+		return err
 	}
 	output := bufio.NewWriterSize(io.NewOffsetWriter(file, offset), writeLength)
 	if _, err := output.ReadFrom(input); err != nil {
@@ -66,8 +62,5 @@ func writeTransaction(file *os.File, input io.Reader, offset int64) error {
 	if err := output.Flush(); err != nil {
 		return err
 	}
-	if err := unix.IoctlSetInt(int(file.Fd()), mount.IoctlCommit, 0); err != nil {
-		return &os.PathError{Op: "commit", Path: file.Name(), Err: err}
-	}
-	return nil
+	return transaction.Commit()
 }
