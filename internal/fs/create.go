@@ -108,7 +108,7 @@ func (f *FileSystem) createOrphan(ctx context.Context, credentials Credentials, 
 			return err
 		}
 		access, err = a.addInode(credentials, directory, template, 0)
-		a.addMutations(buildOrphanRecord(template.inode, retention))
+		a.addMutations(buildOrphanRecord(template.inode, retention, a.buildAncestorChanges(directory)...))
 		return err
 	})
 	if err != nil {

@@ -178,7 +178,11 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 		// This fails the conditions of every transaction that would add an entry.
 		a.addMutations(kvclient.Update(entry.Inode, schema.AccessKey(), kvclient.SetField(schema.AccessFieldParent, 0)))
 	}
-	a.addMutations(buildStatUpdate(entry.Inode, linkChange), buildOrphanRecord(entry.Inode, 0))
+	var ancestorChanges []*wire.FieldChange
+	if entry.Type == syscall.S_IFREG {
+		ancestorChanges = a.buildAncestorChanges(entry.directory)
+	}
+	a.addMutations(buildStatUpdate(entry.Inode, linkChange), buildOrphanRecord(entry.Inode, 0, ancestorChanges...))
 	return nil
 }
 
@@ -193,9 +197,9 @@ func (a *attempt) isDirectoryEmpty(inode uint64) (bool, error) {
 	return a.isStatFieldWithin(inode, schema.StatFieldEntryCount, 0, 0)
 }
 
-func buildOrphanRecord(inode uint64, retention time.Duration) *wire.Operation {
-	return kvclient.Update(inode, schema.OrphanKey(),
-		kvclient.SetField(schema.OrphanFieldIsPassed, 0), kvclient.SetField(schema.OrphanFieldRetentionSeconds, int64(retention/time.Second))).WithMark()
+func buildOrphanRecord(inode uint64, retention time.Duration, changes ...*wire.FieldChange) *wire.Operation {
+	changes = append(changes, kvclient.SetField(schema.OrphanFieldIsPassed, 0), kvclient.SetField(schema.OrphanFieldRetentionSeconds, int64(retention/time.Second)))
+	return kvclient.Update(inode, schema.OrphanKey(), changes...).WithMark()
 }
 
 // ListInodes returns the inode of each of entries.

@@ -70,9 +70,10 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 	}
 	fileSystem.limits = &clientSession.limits
 	fileSystem.allocator = newInodeAllocator(config.KV, fileSystem.openTable)
-	fileSystem.delegations = delegation.NewManager(delegation.Config{KV: config.KV, Store: fileSystem.content, Logger: logger})
+	fileSystem.delegations = delegation.NewManager(delegation.Config{KV: config.KV, Store: fileSystem.content, HasProjects: fileSystem.limits.hasProjects, Logger: logger})
 	fileSystem.openTable.newStream = fileSystem.delegations.NewStream
 	fileSystem.background.Go(func() { fileSystem.runHeartbeats(lifetime) })
+	fileSystem.background.Go(func() { fileSystem.runOrphanConversions(lifetime) })
 	fileSystem.background.Go(func() { clientSession.runKeepalives(lifetime, config.KV) })
 	return fileSystem, nil
 }

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,6 +89,12 @@ func (t *openTable) findInode(inode uint64) *openInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.inodes[inode]
+}
+
+func (t *openTable) listInodes() []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Sorted(maps.Keys(t.inodes))
 }
 
 func (t *openTable) hasHandle(inode uint64) bool {

@@ -3,6 +3,7 @@ package fs
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -112,9 +113,11 @@ func (t *ProjectTable) SetQuota(ctx context.Context, directory uint64, editQuota
 		}
 		quota, err := decodeQuota(directory, value)
 		editQuota(quota.Quota)
-		if a.addMutations(quota.buildPut()); !access.isProjectRoot() {
+		if !access.isProjectRoot() {
+			quota.ConversionId = rand.Uint64()
 			a.setProject(access, directory)
 		}
+		a.addMutations(quota.buildPut())
 		return err
 	})
 	return err

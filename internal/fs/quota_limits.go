@@ -27,6 +27,8 @@ const (
 type quotaLimits struct {
 	// state is nil while the filesystem has no project.
 	state atomic.Pointer[wire.QuotaState]
+	// conversionEnds has an element after each change of the state's ConversionDigest. Its capacity is 1.
+	conversionEnds chan struct{}
 }
 
 // storeState takes the value of schema.QuotaStateKey.
@@ -38,7 +40,12 @@ func (l *quotaLimits) storeState(value *wire.Value) error {
 			return fmt.Errorf("decode the state of the quotas: %w", err)
 		}
 	}
-	l.state.Store(state)
+	if l.state.Swap(state).GetConversionDigest() != state.GetConversionDigest() {
+		select {
+		case l.conversionEnds <- struct{}{}:
+		default:
+		}
+	}
 	return nil
 }
 

@@ -218,3 +218,66 @@ func TestCapacityIsThatOfTheClusterWithoutAMajority(t *testing.T) {
 		require.Less(t, time.Since(startTime), kvclient.DefaultTimeout/2)
 	})
 }
+
+func TestSlowStreamStopsSoonAfterItsQuota(t *testing.T) {
+	const writeLength, writeInterval = 100, 20 * time.Millisecond
+	// The limits fall at different phases of the checkpoints and the heartbeats.
+	for maxWriteCount := int64(150); maxWriteCount < 650; maxWriteCount += 55 {
+		t.Run(fmt.Sprint(maxWriteCount), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				client := cluster.openClient()
+				client.makeDirectory("/project")
+				cluster.setQuota("/project", maxWriteCount*writeLength, 0)
+				file := client.openFile("/project/file")
+				var limitTime time.Time
+				for writeCount := int64(1); ; writeCount++ {
+					if err := writeAt(t, file, make([]byte, writeLength), (writeCount-1)*writeLength); err != nil {
+						assertErrno(t, syscall.EDQUOT, err)
+						break
+					}
+					if writeCount == maxWriteCount {
+						limitTime = time.Now()
+					}
+					require.True(t, limitTime.IsZero() || time.Since(limitTime) < enforcementTimeout)
+					time.Sleep(writeInterval)
+				}
+				t.Log("stopped after", time.Since(limitTime))
+				require.NotZero(t, limitTime)
+				require.Positive(t, client.GetDelegationCounts().Records)
+			})
+		})
+	}
+}
+
+func TestConversionIncludesOpenFilesWithoutAName(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		ctx, writer, remover := t.Context(), cluster.openClient(), cluster.openClient()
+		project, job := writer.makeDirectory("/project"), writer.makeDirectory("/project/job")
+		writer.makeDirectory("/project/job/step")
+		unnamed, _, err := writer.CreateUnnamed(ctx, superuser, project, syscall.O_RDWR, 0o666)
+		require.NoError(t, err)
+		files, outside := []*fs.File{unnamed, writer.openFile("/project/file"), writer.openFile("/project/job/step/file")}, writer.openFile("/outside")
+		for _, file := range append(files, outside) {
+			require.NoError(t, writeAt(t, file, make([]byte, 1000), 0))
+		}
+		for _, path := range []string{"/project/file", "/project/job/step/file", "/outside"} {
+			remover.unlinkPath(path)
+		}
+		require.NoError(t, remover.RemoveDirectory(ctx, superuser, job, "step"))
+		require.NoError(t, remover.RemoveDirectory(ctx, superuser, project, "job"))
+		cluster.waitUntilReclaimed(job)
+
+		cluster.setQuota("/project", 3000, 0)
+		time.Sleep(2 * enforcementTimeout) // One for the conversion of the files, and one for their usage.
+		require.Equal(t, makeUsage(3000, 4), cluster.readProjectUsage(project))
+		for _, file := range files {
+			assertErrno(t, syscall.EDQUOT, writeAt(t, file, []byte("a"), 1000))
+		}
+		require.NoError(t, writeAt(t, outside, []byte("a"), 1000))
+		require.Empty(t, cluster.listProblems())
+
+		require.NoError(t, quota.NewCatalog(cluster.kv).DeleteQuota(ctx, "/project"))
+		time.Sleep(enforcementTimeout)
+		require.Zero(t, cluster.readProjectUsage(project))
+	})
+}

@@ -50,6 +50,7 @@ func startSession(ctx context.Context, client *kvclient.Client, clientName strin
 		clientName = "" // A reader may store no bytes.
 	}
 	startTime, started := clock.Now(), &session{clientName: clientName, semaphore: semaphore.NewWeighted(1)}
+	started.limits.conversionEnds = make(chan struct{}, 1)
 	sessionID, err := started.registerID(ctx, client)
 	if err != nil {
 		return nil, err

@@ -25,6 +25,9 @@ const (
 	maxCheckpointRecordCount = 8192
 	// maxCheckpointInterval limits the time for which a record is only in its log.
 	maxCheckpointInterval = 5 * time.Second
+	// quotaCheckpointInterval replaces it while a project exists. A record counts only from its checkpoint, the
+	// collection and the heartbeat take 2.5 s more, and a writer must stop within 5 s of its quota.
+	quotaCheckpointInterval = 1500 * time.Millisecond
 	// inspectionInterval is the period at which a holder tests its timeouts.
 	inspectionInterval = 200 * time.Millisecond
 	// minProfitableRecordCount records save more time than the grant and the return cost.
@@ -99,12 +102,19 @@ func (h *holder) commitLastRecords(ctx context.Context, committer *committer) (n
 	return nextLog, nil
 }
 
+func (m *Manager) getCheckpointInterval() time.Duration {
+	if m.hasProjects != nil && m.hasProjects() {
+		return quotaCheckpointInterval
+	}
+	return maxCheckpointInterval
+}
+
 // runCheckpoints returns nil once the holder refuses further records.
 func (h *holder) runCheckpoints(ctx context.Context, committer *committer) error {
 	ticker := time.NewTicker(inspectionInterval)
 	defer ticker.Stop()
 	for checkpointTime := time.Now(); ; {
-		records, ending := h.selectRecords(time.Since(checkpointTime) >= maxCheckpointInterval)
+		records, ending := h.selectRecords(time.Since(checkpointTime) >= h.manager.getCheckpointInterval())
 		isDue := len(records) > 0
 		switch health := h.log.GetHealth(); {
 		case ending != notEnding:

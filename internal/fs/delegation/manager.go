@@ -31,9 +31,11 @@ const (
 
 // Config configures a Manager.
 type Config struct {
-	KV     *kvclient.Client
-	Store  *content.Store
-	Logger *slog.Logger
+	KV    *kvclient.Client
+	Store *content.Store
+	// HasProjects, if not nil, reports whether a quota may depend on the bytes that checkpoints commit.
+	HasProjects func() bool
+	Logger      *slog.Logger
 }
 
 // Manager holds the delegations of one client. It is safe for concurrent use.
@@ -42,6 +44,8 @@ type Manager struct {
 	logClient *logclient.Client
 	store     *content.Store
 	logger    *slog.Logger
+	// hasProjects may be nil.
+	hasProjects func() bool
 
 	recordPool recordPool
 	budget     *semaphore.Weighted
@@ -65,6 +69,7 @@ type Manager struct {
 // NewManager returns a Manager. The caller must Close it before it closes config.Store.
 func NewManager(config Config) *Manager {
 	manager := &Manager{kv: config.KV, logClient: logclient.New(config.KV), store: config.Store, logger: config.Logger, budget: semaphore.NewWeighted(bufferBytes)}
+	manager.hasProjects = config.HasProjects
 	manager.tasks, manager.lifetime = concurrent.NewGroup()
 	manager.checkpointTime.Store(&time.Time{})
 	return manager

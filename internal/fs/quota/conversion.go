@@ -10,7 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -45,6 +47,22 @@ func (t *term) convertDirectories(ctx context.Context) error {
 			return errors.Join(err, workers.Wait())
 		}
 	}
+}
+
+// computeConversionDigest returns wire.QuotaState.ConversionDigest. quotas must have been read before the call.
+func (t *term) computeConversionDigest(ctx context.Context, storedState *wire.Value, quotas []fs.StoredQuota) (digest uint64, _ error) {
+	for _, quota := range quotas {
+		digest ^= quota.ConversionId
+	}
+	var stored wire.QuotaState
+	if stored.UnmarshalVT(storedState.GetData()) != nil || digest == stored.ConversionDigest {
+		return digest, nil //nolint:nilerr // The round replaces a damaged state.
+	}
+	results, err := t.KV.Read(ctx, kvclient.ScanKeys(schema.ConversionGroup, schema.ConversionPrefix(), wire.GetPrefixEnd(schema.ConversionPrefix()), 1))
+	if err != nil || len(results[0].Rows) > 0 {
+		return stored.ConversionDigest, err
+	}
+	return digest, nil
 }
 
 // countOldInodes gives an owner to each stat key of disk formats 1 to 3.

@@ -108,7 +108,11 @@ func (t *term) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if change := buildStateChange(storedState, quotas); change != nil {
+	conversionDigest, err := t.computeConversionDigest(ctx, storedState, quotas)
+	if err != nil {
+		return err
+	}
+	if change := buildStateChange(storedState, quotas, conversionDigest); change != nil {
 		operations = append(operations, change.WithGuards(kvclient.IsUnchanged(storedState)))
 	}
 	return t.KV.CommitByGroup(ctx, operations)
@@ -132,8 +136,8 @@ func (t *term) applyUsage(quotas []fs.StoredQuota, accounts wire.UsageTable) (up
 }
 
 // buildStateChange returns the operation that makes the value of schema.QuotaStateKey describe quotas, or nil if stored does.
-func buildStateChange(stored *wire.Value, quotas []fs.StoredQuota) *wire.Operation {
-	state := &wire.QuotaState{}
+func buildStateChange(stored *wire.Value, quotas []fs.StoredQuota, conversionDigest uint64) *wire.Operation {
+	state := &wire.QuotaState{ConversionDigest: conversionDigest}
 	for _, quota := range quotas {
 		if quota.IsAtByteLimit() {
 			state.ProjectsAtByteLimit = append(state.ProjectsAtByteLimit, quota.Project)
@@ -143,10 +147,10 @@ func buildStateChange(stored *wire.Value, quotas []fs.StoredQuota) *wire.Operati
 		}
 	}
 	encoded, _ := state.MarshalVT() // Generated marshaling cannot fail.
-	switch {
-	case len(quotas) == 0 && stored != nil:
+	switch isNeeded := len(quotas) > 0 || conversionDigest != 0; {
+	case !isNeeded && stored != nil:
 		return kvclient.Delete(schema.EpochGroup, schema.QuotaStateKey())
-	case len(quotas) > 0 && (stored == nil || !bytes.Equal(stored.Data, encoded)):
+	case isNeeded && (stored == nil || !bytes.Equal(stored.Data, encoded)):
 		return kvclient.Put(schema.EpochGroup, schema.QuotaStateKey(), &wire.Value{Data: encoded})
 	default:
 		return nil

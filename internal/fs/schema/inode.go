@@ -94,7 +94,13 @@ const (
 	// OrphanFieldRetentionSeconds delays the reclamation of the new file of a transaction,
 	// which must outlast the session of an isolated client for as long as the transaction does.
 	OrphanFieldRetentionSeconds
+	// OrphanFieldFirstAncestor is the directory of a file's last removed name, or in which it was created without one.
+	// The further fields are the known ancestors of that directory, from the nearest, until one is 0.
+	OrphanFieldFirstAncestor
 )
+
+// MaxOrphanAncestorCount bounds the directories in an orphan record.
+const MaxOrphanAncestorCount = 16
 
 // AccessKey returns the key of an inode's type, permissions and owner.
 func AccessKey() []byte { return []byte{'a'} }

@@ -544,8 +544,10 @@ type Quota struct {
 	MaxByteCount  int64 `protobuf:"varint,3,opt,name=max_byte_count,json=maxByteCount,proto3" json:"max_byte_count,omitempty"`
 	MaxInodeCount int64 `protobuf:"varint,4,opt,name=max_inode_count,json=maxInodeCount,proto3" json:"max_inode_count,omitempty"`
 	// The coordinator updates these two.
-	ByteCount     int64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	InodeCount    int64 `protobuf:"varint,6,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
+	ByteCount  int64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	InodeCount int64 `protobuf:"varint,6,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
+	// conversion_id is random for each conversion of a directory into a project.
+	ConversionId  uint64 `protobuf:"fixed64,10,opt,name=conversion_id,json=conversionId,proto3" json:"conversion_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,13 +624,22 @@ func (x *Quota) GetInodeCount() int64 {
 	return 0
 }
 
+func (x *Quota) GetConversionId() uint64 {
+	if x != nil {
+		return x.ConversionId
+	}
+	return 0
+}
+
 // QuotaState lists the projects that have reached a limit. It is stored only while a project exists.
 type QuotaState struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	ProjectsAtByteLimit  []uint64               `protobuf:"fixed64,1,rep,packed,name=projects_at_byte_limit,json=projectsAtByteLimit,proto3" json:"projects_at_byte_limit,omitempty"`
 	ProjectsAtInodeLimit []uint64               `protobuf:"fixed64,2,rep,packed,name=projects_at_inode_limit,json=projectsAtInodeLimit,proto3" json:"projects_at_inode_limit,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// conversion_digest is the XOR of the conversion_id of all projects, at the last time when no conversion was running.
+	ConversionDigest uint64 `protobuf:"fixed64,3,opt,name=conversion_digest,json=conversionDigest,proto3" json:"conversion_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *QuotaState) Reset() {
@@ -673,6 +684,13 @@ func (x *QuotaState) GetProjectsAtInodeLimit() []uint64 {
 		return x.ProjectsAtInodeLimit
 	}
 	return nil
+}
+
+func (x *QuotaState) GetConversionDigest() uint64 {
+	if x != nil {
+		return x.ConversionDigest
+	}
+	return 0
 }
 
 var File_internal_net_wire_usage_proto protoreflect.FileDescriptor
@@ -724,7 +742,7 @@ const file_internal_net_wire_usage_proto_rawDesc = "" +
 	"byte_count\x18\x01 \x01(\x03R\tbyteCount\x12\x1f\n" +
 	"\vinode_count\x18\x02 \x01(\x03R\n" +
 	"inodeCount\x12*\n" +
-	"\x06quotas\x18\x03 \x03(\v2\x12.nereid.wire.QuotaR\x06quotas\"\xc3\x01\n" +
+	"\x06quotas\x18\x03 \x03(\v2\x12.nereid.wire.QuotaR\x06quotas\"\xe8\x01\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\x06R\aproject\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12$\n" +
@@ -733,11 +751,14 @@ const file_internal_net_wire_usage_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x03R\tbyteCount\x12\x1f\n" +
 	"\vinode_count\x18\x06 \x01(\x03R\n" +
-	"inodeCount\"x\n" +
+	"inodeCount\x12#\n" +
+	"\rconversion_id\x18\n" +
+	" \x01(\x06R\fconversionId\"\xa5\x01\n" +
 	"\n" +
 	"QuotaState\x123\n" +
 	"\x16projects_at_byte_limit\x18\x01 \x03(\x06R\x13projectsAtByteLimit\x125\n" +
-	"\x17projects_at_inode_limit\x18\x02 \x03(\x06R\x14projectsAtInodeLimitB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x17projects_at_inode_limit\x18\x02 \x03(\x06R\x14projectsAtInodeLimit\x12+\n" +
+	"\x11conversion_digest\x18\x03 \x01(\x06R\x10conversionDigestB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_usage_proto_rawDescOnce sync.Once

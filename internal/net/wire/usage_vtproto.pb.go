@@ -218,6 +218,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.MaxInodeCount = m.MaxInodeCount
 	r.ByteCount = m.ByteCount
 	r.InodeCount = m.InodeCount
+	r.ConversionId = m.ConversionId
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -239,6 +240,7 @@ func (m *QuotaState) CloneVT() *QuotaState {
 		return (*QuotaState)(nil)
 	}
 	r := new(QuotaState)
+	r.ConversionDigest = m.ConversionDigest
 	if rhs := m.ProjectsAtByteLimit; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -708,6 +710,12 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConversionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConversionId))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.InodeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeCount))
 		i--
@@ -773,6 +781,12 @@ func (m *QuotaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConversionDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConversionDigest))
+		i--
+		dAtA[i] = 0x19
 	}
 	if len(m.ProjectsAtInodeLimit) > 0 {
 		for iNdEx := len(m.ProjectsAtInodeLimit) - 1; iNdEx >= 0; iNdEx-- {
@@ -980,6 +994,9 @@ func (m *Quota) SizeVT() (n int) {
 	if m.InodeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeCount))
 	}
+	if m.ConversionId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -995,6 +1012,9 @@ func (m *QuotaState) SizeVT() (n int) {
 	}
 	if len(m.ProjectsAtInodeLimit) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ProjectsAtInodeLimit)*8)) + len(m.ProjectsAtInodeLimit)*8
+	}
+	if m.ConversionDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2084,6 +2104,16 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConversionId", wireType)
+			}
+			m.ConversionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConversionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2239,6 +2269,16 @@ func (m *QuotaState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProjectsAtInodeLimit", wireType)
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConversionDigest", wireType)
+			}
+			m.ConversionDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConversionDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
