@@ -10,14 +10,15 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// delegationTable is the part of a range's state machine that the checks of this file read.
-type delegationTable interface {
+// rangeMachine is the part of a range's state machine that the checks read.
+type rangeMachine interface {
+	GetState() *wire.RangeState
 	ListLogs() iter.Seq[*wire.LockRow]
 	ListDelegations() iter.Seq[*wire.LockRow]
 }
 
-// visitDelegationTables calls visit for each readable replica of the running nodes, under its read lock.
-func (s *simulation) visitDelegationTables(visit func(*wire.RangeDescriptor, delegationTable)) {
+// visitRangeMachines calls visit for each readable replica of the running nodes, under its read lock.
+func (s *simulation) visitRangeMachines(visit func(*wire.RangeDescriptor, rangeMachine)) {
 	for index := range s.cluster.CountNodes() {
 		nodeStore := s.cluster.GetStore(index)
 		if nodeStore == nil {
@@ -25,24 +26,39 @@ func (s *simulation) visitDelegationTables(visit func(*wire.RangeDescriptor, del
 		}
 		for _, replica := range nodeStore.GetHost().ListReplicas() {
 			_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
-				visit(descriptor, replica.GetStateMachine().(delegationTable))
+				visit(descriptor, replica.GetStateMachine().(rangeMachine))
 				return nil
 			})
 		}
 	}
 }
 
-// monitorLogVoters requires during the fault phase that the nodes of each open log are members of its range.
+// monitorDelegations requires during the fault phase that the nodes of each open log are members of its range.
 // A fence does not wait for a node that has left, but a history would show that only after two more faults.
-func (s *simulation) monitorLogVoters() {
+// It also runs checkSnapshotHolds.
+func (s *simulation) monitorDelegations() {
 	for clock.Sleep(s.faultPhase, retryInterval) && !s.t.Failed() {
-		s.visitDelegationTables(func(descriptor *wire.RangeDescriptor, table delegationTable) {
+		s.visitRangeMachines(func(descriptor *wire.RangeDescriptor, table rangeMachine) {
+			s.checkSnapshotHolds(descriptor, table)
 			for row := range table.ListLogs() {
 				if slices.ContainsFunc(row.Log.NodeIds, func(nodeID uint64) bool { return descriptor.FindReplica(nodeID) == nil }) {
 					s.reportViolation("log membership", "range %x has the members %v, and an open log on the nodes %d", descriptor.RangeId, descriptor.Replicas, row.Log.NodeIds)
 				}
 			}
 		})
+	}
+}
+
+// checkSnapshotHolds requires that no delegation was granted since the acquisition for a pending snapshot.
+// A history would show that only if the barrier fell between a record and its checkpoint.
+func (s *simulation) checkSnapshotHolds(descriptor *wire.RangeDescriptor, table rangeMachine) {
+	for _, hold := range table.GetState().Holds {
+		for row := range table.ListDelegations() {
+			// Until the first checkpoint, VersionTimestamp is that of the grant.
+			if hold.AttemptId != 0 && row.Delegation.CheckpointSequence == 0 && row.Delegation.VersionTimestamp > hold.SinceTimestamp {
+				s.reportViolation("snapshots", "range %x granted a delegation of inode %#x after the acquisition of attempt %d", descriptor.RangeId, row.Group, hold.AttemptId)
+			}
+		}
 	}
 }
 
@@ -54,7 +70,7 @@ func (s *simulation) checkDelegationsEnd() {
 				return fmt.Errorf("node%d still has %d logs", index, nodeStore.CountLogs())
 			}
 		}
-		s.visitDelegationTables(func(_ *wire.RangeDescriptor, table delegationTable) {
+		s.visitRangeMachines(func(_ *wire.RangeDescriptor, table rangeMachine) {
 			for row := range table.ListDelegations() {
 				err = fmt.Errorf("inode %#x still has a delegation", row.Group)
 			}

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -33,8 +37,58 @@ func (s *simulation) checkLeaks() {
 				return fmt.Errorf("node%d: %w", index, err)
 			}
 		}
-		return nil
+		return s.findLeakedUsage()
 	})
+}
+
+// findLeakedUsage requires that each row of engine.TableUsage belongs to a replica, that the replicas of a range
+// agree, and that the ranges count only the root directory. A split divides no counter, so those of two ranges can cancel.
+func (s *simulation) findLeakedUsage() error {
+	rangeUsages, total := map[uint64]wire.UsageTable{}, wire.UsageTable{}
+	for index := range s.cluster.CountNodes() {
+		usages, err := s.readReplicaUsages(index)
+		if err != nil {
+			return fmt.Errorf("node%d: %w", index, err)
+		}
+		for rangeID, usage := range usages {
+			if other, isKnown := rangeUsages[rangeID]; !isKnown {
+				rangeUsages[rangeID] = usage
+				total.AddCounters(usage.ListCounters())
+			} else if !maps.Equal(usage, other) {
+				return fmt.Errorf("node%d has the usage %v in range %x, and another node %v", index, usage, rangeID, other)
+			}
+		}
+	}
+	if expected := (wire.UsageTable{{}: {InodeCount: 1}}); !maps.Equal(total, expected) {
+		return fmt.Errorf("the ranges have the usage %v, expected %v", total, expected)
+	}
+	return nil
+}
+
+// readReplicaUsages returns the counters of the node with index, by range ID.
+func (s *simulation) readReplicaUsages(index int) (map[uint64]wire.UsageTable, error) {
+	nodeStore, usages := s.cluster.GetStore(index), map[uint64]wire.UsageTable{}
+	var descriptors []*wire.RangeDescriptor
+	if nodeStore != nil {
+		for _, replica := range nodeStore.GetHost().ListReplicas() {
+			_ = replica.View(func(descriptor *wire.RangeDescriptor) error { // The rows of an unreadable replica fail below.
+				descriptors, usages[descriptor.RangeId] = append(descriptors, descriptor), wire.UsageTable{}
+				usages[descriptor.RangeId].AddCounters(replica.GetStateMachine().(rangeMachine).GetState().Usage.GetChanges())
+				return nil
+			})
+		}
+	}
+	reader := mvcc.NewReader(s.cluster.GetNode(index).GetEngine(), 0)
+	for engineKey, encoded := range reader.ScanEngine(engine.GetGroupSpan(engine.TableUsage, 0, math.MaxUint64)) {
+		group, _ := engine.DecodeKey(engineKey)
+		ownerIndex := slices.IndexFunc(descriptors, func(descriptor *wire.RangeDescriptor) bool { return descriptor.ContainsGroup(group) })
+		var counter wire.UsageCounter
+		if counter.UnmarshalVT(encoded) != nil || counter.GetUsage() == (wire.Usage{}) || ownerIndex < 0 || !schema.IsInode(group) {
+			return nil, fmt.Errorf("the usage row %x is damaged, zero or in no metadata replica", engineKey[1:])
+		}
+		usages[descriptors[ownerIndex].RangeId].AddUsage(counter.GetAccount(), counter.GetUsage())
+	}
+	return usages, reader.Err()
 }
 
 func (c *client) removeEntries(directory uint64) error {
@@ -71,7 +125,7 @@ func isPermanentRow(engineKey []byte) bool {
 	case engine.TableEngine, engine.TableNode, engine.TableReplica, engine.TableLog, engine.TableProposer:
 		return true
 	case engine.TableUsage:
-		return true // The counters of different ranges cancel each other. checkUsage verifies their sum.
+		return true // findLeakedUsage checks each of these rows.
 	case engine.TableDelegationLog:
 		return len(engineKey) == 1 // The state of the node, and not of a log.
 	case engine.TablePayload:

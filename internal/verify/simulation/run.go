@@ -262,7 +262,7 @@ func (s *simulation) runFaultPhase() {
 	for range s.scenario.ClientCount {
 		s.startClient()
 	}
-	s.workers.Go(s.monitorLogVoters)
+	s.workers.Go(s.monitorDelegations)
 	if s.scenario.MergesRanges {
 		s.workers.Go(s.injectMerges)
 	}
