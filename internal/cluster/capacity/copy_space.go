@@ -14,10 +14,10 @@ func GetCopyMarginBytes(capacityBytes uint64) uint64 {
 	return max(stripeBytes, min(reserveBytes, 2*stripeBytes), reserveBytes/2)
 }
 
-// computeCopyShortage returns the bytes that nodes lack for three copies of the files on holders, and
-// for GetCopyMarginBytes on each disk. It is 0 if holders have no fragment to rewrite.
-func computeCopyShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
-	if codedBytes, _ := countFileBytes(holders, code); codedBytes == 0 {
+// computeCopyShortage returns the bytes that nodes lack for three copies of files, and
+// for GetCopyMarginBytes on each disk. It is 0 if files have no fragment to rewrite.
+func computeCopyShortage(files FileBytes, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
+	if files.coded == 0 {
 		return 0
 	}
 	usableBytes := ListUsableBytes(nodes)
@@ -26,5 +26,5 @@ func computeCopyShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCo
 			usableBytes[index] = max(1, usableBytes[index]-float64(GetCopyMarginBytes(nodes[index].CapacityBytes))/float64(len(indexes)))
 		}
 	}
-	return computeExcessBytes(holders, nodes, usableBytes, code)
+	return computeExcessBytes(files, nodes, usableBytes, code)
 }

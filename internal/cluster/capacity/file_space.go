@@ -43,15 +43,19 @@ func (r redundancy) computeExpansions(nodes []*wire.NodeRecord, weights []float6
 	return expansions
 }
 
-// countFileBytes returns the bytes of files that nodes store as fragments, and as copies.
-func countFileBytes(nodes []*wire.NodeRecord, code *wire.ErasureCode) (codedBytes, replicatedBytes float64) {
+// FileBytes is the bytes of files that are stored as fragments, and as copies.
+type FileBytes struct{ coded, replicated float64 }
+
+// EstimateFileBytes derives them from the used bytes of nodes. Unlike CountFileBytes, it counts a moving replica on both of its nodes.
+func EstimateFileBytes(nodes []*wire.NodeRecord, code *wire.ErasureCode) FileBytes {
+	var codedBytes, replicatedBytes float64
 	for _, record := range nodes {
 		fragmentBytes := min(record.CodedBytes, record.UsedBytes) // A new replica has its keys before its bytes.
 		codedBytes += float64(fragmentBytes + record.LostCodedBytes)
 		replicatedBytes += float64(record.UsedBytes - fragmentBytes + record.LostReplicatedBytes)
 	}
 	coded := getRedundancy(code)
-	return codedBytes * coded.requiredCount / coded.nodeCount, replicatedBytes / ReplicaCount
+	return FileBytes{codedBytes * coded.requiredCount / coded.nodeCount, replicatedBytes / ReplicaCount}
 }
 
 // diskID is equal for the nodes that share their space.
@@ -100,8 +104,8 @@ func ComputeFileSpace(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode)
 			availableBytes = min(availableBytes, float64(nodes[index].AvailableBytes)/expansion)
 		}
 	}
-	codedBytes, replicatedBytes := countFileBytes(holders, code)
-	space := &wire.FileSpace{UsedBytes: uint64(math.Round(codedBytes + replicatedBytes)), AvailableBytes: uint64(math.Round(availableBytes))}
+	files := EstimateFileBytes(holders, code)
+	space := &wire.FileSpace{UsedBytes: uint64(math.Round(files.coded + files.replicated)), AvailableBytes: uint64(math.Round(availableBytes))}
 	space.CapacityBytes = max(uint64(math.Round(capacityBytes)), space.UsedBytes+space.AvailableBytes)
 	return space
 }
@@ -132,21 +136,20 @@ func computeAvailableShares(nodes []*wire.NodeRecord) map[uint64]uint32 {
 	return shares
 }
 
-// computePlacementShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.
-func computePlacementShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
-	return computeExcessBytes(holders, nodes, ListUsableBytes(nodes), code)
+// computePlacementShortage returns the bytes by which files exceed the disks of nodes, in the best placement.
+func computePlacementShortage(files FileBytes, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
+	return computeExcessBytes(files, nodes, ListUsableBytes(nodes), code)
 }
 
 // computeExcessBytes is computePlacementShortage for nodes that may store usableBytes each.
-func computeExcessBytes(holders, nodes []*wire.NodeRecord, usableBytes []float64, code *wire.ErasureCode) uint64 {
+func computeExcessBytes(files FileBytes, nodes []*wire.NodeRecord, usableBytes []float64, code *wire.ErasureCode) uint64 {
 	if len(nodes) == 0 {
 		return 0
 	}
-	codedBytes, replicatedBytes := countFileBytes(holders, code)
 	codedExpansions := chooseRedundancy(nodes, code).computeExpansions(nodes, usableBytes)
 	var shortageBytes float64
 	for index, expansion := range getRedundancy(nil).computeExpansions(nodes, usableBytes) {
-		shortageBytes += max(0, replicatedBytes*expansion+codedBytes*codedExpansions[index]-usableBytes[index])
+		shortageBytes += max(0, files.replicated*expansion+files.coded*codedExpansions[index]-usableBytes[index])
 	}
 	return uint64(math.Round(shortageBytes))
 }

@@ -68,12 +68,12 @@ func TestUsedSpaceAndShortageCountFragmentsAndCopies(t *testing.T) {
 		node.UsedBytes, node.CodedBytes, node.AvailableBytes = 630, 600, 370
 	}
 	assert.EqualValues(t, 2800+70, ComputeFileSpace(nodes, nodes, testCode).UsedBytes)
-	assert.Zero(t, computePlacementShortage(nodes, nodes[:6], testCode))
-	assert.EqualValues(t, 3*2870-5000, computePlacementShortage(nodes, nodes[:5], testCode), "five nodes store three copies")
+	assert.Zero(t, computePlacementShortage(EstimateFileBytes(nodes, testCode), nodes[:6], testCode))
+	assert.EqualValues(t, 3*2870-5000, computePlacementShortage(EstimateFileBytes(nodes, testCode), nodes[:5], testCode), "five nodes store three copies")
 
 	nodes = buildEmptyNodes([]uint64{9000}, []uint64{9000}, []uint64{100}, []uint64{0})
 	nodes[3].UsedBytes = 900
-	assert.EqualValues(t, 200, computePlacementShortage(nodes, nodes[:3], testCode), "each of three nodes stores every byte")
+	assert.EqualValues(t, 200, computePlacementShortage(EstimateFileBytes(nodes, testCode), nodes[:3], testCode), "each of three nodes stores every byte")
 }
 
 func TestCodeNeedsNodesAndFailureDomains(t *testing.T) {

@@ -53,11 +53,16 @@ func (d *Cache) listStorageNodes() (nodes, returningNodes []*wire.NodeRecord) {
 	return nodes, returningNodes
 }
 
-// ComputeShortage returns the disk space that the cluster would lack without the node nodeID.
-func (d *Cache) ComputeShortage(nodeID uint64) uint64 {
+// EstimateShortage is ComputeShortage for the gossiped usage, which is too high while replicas move.
+func (d *Cache) EstimateShortage(nodeID uint64) uint64 {
+	return d.ComputeShortage(nodeID, capacity.EstimateFileBytes(d.listHolders(), d.config.Code))
+}
+
+// ComputeShortage returns the disk space that the cluster would lack for files without the node nodeID.
+func (d *Cache) ComputeShortage(nodeID uint64, files capacity.FileBytes) uint64 {
 	nodes, returningNodes := d.listStorageNodes()
 	remainingNodes := slices.DeleteFunc(append(nodes, returningNodes...), func(record *wire.NodeRecord) bool { return record.NodeId == nodeID })
-	return capacity.ComputeShortage(d.listHolders(), remainingNodes, d.config.Code)
+	return capacity.ComputeShortage(files, remainingNodes, d.config.Code)
 }
 
 // GetSpace returns the space of the live nodes that are not decommissioned, which the caller must not modify.

@@ -14,10 +14,7 @@ import (
 // confirmAbsence reports whether, for every group, a leader confirms that the requested node is no member of its range.
 // The directory cannot prove that, because an isolated node keeps its old routes.
 func (s *service) confirmAbsence(ctx context.Context, request *wire.NodeRequest) bool {
-	nodeIDs := map[uint64]bool{}
-	for _, member := range s.Directory.ListNodes() {
-		nodeIDs[member.Record.NodeId] = true
-	}
+	nodeIDs := s.listNodeIDs()
 	delete(nodeIDs, request.NodeId)
 	var ranges []*wire.PeerReport_LedRange
 	for _, report := range s.fetchReports(ctx, methodGetAbsenceReport, request, nodeIDs) {

@@ -40,8 +40,8 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	mergeLedRanges(ranges, reports)
 
 	assessment, absentIDs := assessRanges(request.NodeId, ranges, reports)
-	assessment.Node, assessment.ShortageBytes = subject.Record, s.Directory.ComputeShortage(request.NodeId)
 	assessment.ServingNodeCount = s.countServingNodes(reportContext, request, peerIDs, reports)
+	assessment.Node, assessment.ShortageBytes = subject.Record, s.computeShortage(ctx, request)
 	assessment.BlockingSnapshotCount = s.countBlockingSnapshots(ctx, request.NodeId)
 	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
 	for _, member := range s.Directory.ListNodes() {
@@ -122,6 +122,14 @@ func (s *service) countServingNodes(ctx context.Context, request *wire.NodeReque
 		servingCount += countServing(s.fetchReports(ctx, methodGetReport, request, unqueriedIDs))
 	}
 	return servingCount
+}
+
+func (s *service) listNodeIDs() map[uint64]bool {
+	nodeIDs := map[uint64]bool{}
+	for _, peer := range s.Directory.ListNodes() {
+		nodeIDs[peer.Record.NodeId] = true
+	}
+	return nodeIDs
 }
 
 // fetchReports returns the reports of those of peerIDs that answer, by node ID.

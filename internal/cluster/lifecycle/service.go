@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,7 @@ var (
 	methodRestart    = rpc.Method{ID: 76, Name: "restart node", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
 
 	methodGetAbsenceReport = rpc.Method{ID: 71, Name: "get absence report", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+	methodGetSizeReport    = rpc.Method{ID: 69, Name: "get size report", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 )
 
 // ServiceConfig holds the dependencies of RegisterHandlers.
@@ -37,6 +39,9 @@ type ServiceConfig struct {
 	Directory *gossip.Cache
 	Host      *replication.Host
 	Engine    *engine.Engine
+	// ReplicaSizes yields the descriptor and the bytes of each replica on this node.
+	ReplicaSizes iter.Seq2[*wire.RangeDescriptor, int64]
+	GetUsedBytes func() (engineBytes, payloadBytes uint64)
 	// HasBacklog reports whether the node has yet to backfill bytes of the range.
 	HasBacklog func(*wire.RangeDescriptor) bool
 	// RebuildKeys implements wire.RecoveryStep.RebuildsKeys.
@@ -61,6 +66,7 @@ func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
 	rpc.Handle(server, methodAssessNode, s.handleAssessNode)
 	rpc.Handle(server, methodGetReport, s.handleGetReport)
 	rpc.Handle(server, methodGetAbsenceReport, s.handleGetAbsenceReport)
+	rpc.Handle(server, methodGetSizeReport, s.handleGetSizeReport)
 	rpc.Handle(server, methodRestart, s.handleRestart)
 	rpc.Handle(server, methodGetInventory, s.handleGetInventory)
 	rpc.Handle(server, methodDeclareLost, s.handleDeclareLost)

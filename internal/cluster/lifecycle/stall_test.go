@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -44,9 +43,6 @@ func TestDecommissionMovesReplicasOffANodeThatFills(t *testing.T) {
 	config := testcluster.Config{NodeCount: 6, DataRangeCount: 54, CodedRangeCount: 1, RunsPlacement: true, RunsMaintenance: true}
 	config.ConfigureNode = func(_ int, config *node.Config) { config.CapacityBytes = 96 << 20 }
 	runWithConfig(t, config, func(t *testing.T, f *fixture) {
-		// Without latency, the writes end before the first plan of placement. Its moves would otherwise relieve
-		// node 0 before the decommission, whose check of space counts a moving replica on both of its nodes.
-		f.Network.SetLatency(0, 0)
 		// Node 0 is within the tolerance of the weights, and has no space for its copies of the files.
 		files, nodeID := f.createChunkFiles(32), node.ID(f.GetNode(0).GetID())
 		for _, r := range f.GetStatus().Ranges {
@@ -54,12 +50,6 @@ func TestDecommissionMovesReplicasOffANodeThatFills(t *testing.T) {
 				f.fillRange(uint64(r.FirstGroup), 3)
 			}
 		}
-		f.Network.SetLatency(5*time.Millisecond, 5*time.Millisecond)
-		f.WaitUntil("every node reports its chunks, and node 0 is full", func() bool {
-			return !slices.ContainsFunc(f.GetNode(0).GetGossipCache().ListNodes(), func(member gossip.Node) bool {
-				return member.Record.UsedBytes < 1<<20 || node.ID(member.Record.NodeId) == nodeID && member.Record.AvailableBytes > 8<<20
-			})
-		})
 		require.NoError(t, f.decommissionWithin(5, 5*time.Minute))
 		f.verifyChunkFiles(files)
 	})

@@ -200,6 +200,8 @@ func (i *instance) startClusterServices(membership *wire.ClusterMembership) erro
 		Client:         i.client,
 		Logger:         config.Logger,
 		Engine:         i.engine,
+		ReplicaSizes:   m.visitReplicaSizes,
+		GetUsedBytes:   i.payloads.GetUsedBytes,
 		HasBacklog:     m.store.GetPayloadServer().HasBacklog,
 		RequestRestart: config.OnRestartRequest,
 		ListSnapshots:  namedsnapshot.NewCatalog(m.router).List,

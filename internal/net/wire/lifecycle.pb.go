@@ -228,10 +228,13 @@ type PeerReport struct {
 	// led_ranges holds the ranges that the node leads, and that have a member on the requested node.
 	// In an absence report, it holds the bounds of those that have none.
 	LedRanges []*PeerReport_LedRange `protobuf:"bytes,5,rep,name=led_ranges,json=ledRanges,proto3" json:"led_ranges,omitempty"`
-	// replicas has, by range ID, those of this node whose range has a member on the requested node.
+	// replicas has, by range ID, those of this node whose range has a member on the requested node. A size report has all.
 	Replicas map[uint64]*PeerReport_Replica `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// is_voting is false while the node's replicas wait for its peers to confirm its disk.
-	IsVoting      bool `protobuf:"varint,8,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	IsVoting bool `protobuf:"varint,8,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// Only a size report has these two parts of the node's used bytes.
+	EngineBytes   uint64 `protobuf:"varint,9,opt,name=engine_bytes,json=engineBytes,proto3" json:"engine_bytes,omitempty"`
+	PayloadBytes  uint64 `protobuf:"varint,10,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +316,20 @@ func (x *PeerReport) GetIsVoting() bool {
 		return x.IsVoting
 	}
 	return false
+}
+
+func (x *PeerReport) GetEngineBytes() uint64 {
+	if x != nil {
+		return x.EngineBytes
+	}
+	return 0
+}
+
+func (x *PeerReport) GetPayloadBytes() uint64 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
 }
 
 // NodeAssessment says what the cluster would lose if one node stopped.
@@ -624,7 +641,9 @@ type PeerReport_Replica struct {
 	Range        *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// has_backlog says that the node has yet to backfill bytes of the range.
-	HasBacklog    bool `protobuf:"varint,3,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	HasBacklog bool `protobuf:"varint,3,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	// Only a size report has size_bytes.
+	SizeBytes     int64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +699,13 @@ func (x *PeerReport_Replica) GetHasBacklog() bool {
 	return false
 }
 
+func (x *PeerReport_Replica) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 var File_internal_net_wire_lifecycle_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
@@ -695,7 +721,7 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"lost_nodes\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\tlostNodes\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"\xaf\x05\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"\x96\x06\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
@@ -705,16 +731,21 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"led_ranges\x18\x05 \x03(\v2 .nereid.wire.PeerReport.LedRangeR\tledRanges\x12A\n" +
 	"\breplicas\x18\a \x03(\v2%.nereid.wire.PeerReport.ReplicasEntryR\breplicas\x12\x1b\n" +
-	"\tis_voting\x18\b \x01(\bR\bisVoting\x1a\x8b\x01\n" +
+	"\tis_voting\x18\b \x01(\bR\bisVoting\x12!\n" +
+	"\fengine_bytes\x18\t \x01(\x04R\vengineBytes\x12#\n" +
+	"\rpayload_bytes\x18\n" +
+	" \x01(\x04R\fpayloadBytes\x1a\x8b\x01\n" +
 	"\bLedRange\x122\n" +
 	"\x05range\x18\x01 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12(\n" +
 	"\x10current_node_ids\x18\x02 \x03(\x06R\x0ecurrentNodeIds\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x1a\x83\x01\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x1a\xa2\x01\n" +
 	"\aReplica\x122\n" +
 	"\x05range\x18\x01 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1f\n" +
 	"\vhas_backlog\x18\x03 \x01(\bR\n" +
-	"hasBacklog\x1a\\\n" +
+	"hasBacklog\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x1a\\\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x125\n" +
 	"\x05value\x18\x02 \x01(\v2\x1f.nereid.wire.PeerReport.ReplicaR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xcb\x06\n" +

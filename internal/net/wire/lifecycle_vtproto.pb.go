@@ -133,6 +133,7 @@ func (m *PeerReport_Replica) CloneVT() *PeerReport_Replica {
 	r.Range = m.Range.CloneVT()
 	r.AppliedIndex = m.AppliedIndex
 	r.HasBacklog = m.HasBacklog
+	r.SizeBytes = m.SizeBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -154,6 +155,8 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.Mode = m.Mode
 	r.ReplicaCount = m.ReplicaCount
 	r.IsVoting = m.IsVoting
+	r.EngineBytes = m.EngineBytes
+	r.PayloadBytes = m.PayloadBytes
 	if rhs := m.LedRanges; rhs != nil {
 		tmpContainer := make([]*PeerReport_LedRange, len(rhs))
 		for k, v := range rhs {
@@ -499,6 +502,11 @@ func (m *PeerReport_Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasBacklog {
 		i--
 		if m.HasBacklog {
@@ -556,6 +564,16 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PayloadBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayloadBytes))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.EngineBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EngineBytes))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsVoting {
 		i--
@@ -931,6 +949,9 @@ func (m *PeerReport_Replica) SizeVT() (n int) {
 	if m.HasBacklog {
 		n += 2
 	}
+	if m.SizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -974,6 +995,12 @@ func (m *PeerReport) SizeVT() (n int) {
 	}
 	if m.IsVoting {
 		n += 2
+	}
+	if m.EngineBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EngineBytes))
+	}
+	if m.PayloadBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PayloadBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1654,6 +1681,25 @@ func (m *PeerReport_Replica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasBacklog = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
+			}
+			m.SizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1923,6 +1969,44 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVoting = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EngineBytes", wireType)
+			}
+			m.EngineBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EngineBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadBytes", wireType)
+			}
+			m.PayloadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PayloadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -127,6 +127,11 @@ func (s *Store) measureEngineSpace() (space, bool) {
 	return space{capacityBytes: int64(disk.TotalBytes), freeBytes: int64(disk.AvailBytes), promisedBytes: s.promisedBytes.Load()}, err == nil
 }
 
+// GetUsedBytes returns the two parts of Usage.UsedBytes.
+func (s *Store) GetUsedBytes() (engineBytes, payloadBytes uint64) {
+	return uint64(s.engineBytes.Load()), uint64(s.allocator.getUsedBytes())
+}
+
 // GetUsage returns the space of the node in constant time.
 func (s *Store) GetUsage() Usage {
 	measured := s.measureSpace()
