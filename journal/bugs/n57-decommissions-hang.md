@@ -26,4 +26,12 @@ Cost: a decommission takes one more assessment, about 0.3 s.
 
 **Regressions** that an independent test found. The size of a range counts uncompressed rows, so nodes with compressible files seemed overfilled, and `ENOSPC` came at 56 to 67% of what `df` offered. A node's sum is now limited to its used bytes, and 97% fit (`TestCompressedRowsOverfillNoNode`). With [K22](k22-early-enospc.md), a create that avoided an overfilled node preferred dead ones, which now have the highest level (`TestCreateBesideAnOverfilledNodeAvoidsDeadNodes`).
 
-**Open: a refusal during moves.** The check sums the used bytes of the nodes, which include a moved replica until its source has freed it. With 267 MiB stored, that sum reached 325 MiB in six runs, and `TestDecommissionMovesReplicasOffANodeThatFills` was refused in 1 run of 29. The test now fills the node before placement first plans, so the node is still full when the decommission begins. Without `planSpaceBalance`, it fails in 8 runs of 8. An exact check needs each node to report the bytes of its voters.
+**T230, a refusal during moves.** The check summed the used bytes of the nodes, which include a moved replica until its source has freed it. With 267 MiB stored, that sum reached 325 MiB in six runs, and `TestDecommissionMovesReplicasOffANodeThatFills` was refused in 1 run of 29.
+
+| Option | Outcome |
+|---|---|
+| Fill the node before placement first plans (26db4a2) | Changed the test instead of the product. Reverted. |
+| Each node gossips the bytes of its voters | Not built. An old record of the source and a new one of the target would still both count the replica. |
+| After a shortage by gossip, ask every node for the sizes of its replicas, and count each range once | Chosen. Where gossip gave shortages of up to 28 MB during moves, the count gave none. It costs one call per node, and only then. |
+
+`df` still uses the gossiped sum. A chunk that is being rewritten as copies counts in both forms until its fragments are freed, because both are keys of ranges.

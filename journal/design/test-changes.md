@@ -402,9 +402,11 @@ Someone who wrote none of them reviewed those up to ae5c233.
 | `TestQueueingDoesNotMakeALinkSlow`, the six offsets of the snapshot test, the check that a snapshot occurred, and the page copy test above | Restored. 3deb462 and a89737f had weakened the last. |
 | 2fb2bd5 overwrote `acceptance/join_test.go` | It deleted three tests by mistake. 5463dd8 restores them. |
 | Every fifth simulation seed gained the project workload | That changed existing seeds. 77e36a4 moves it to the merge seeds. |
-| The leak check exempts `TableUsage` | Slightly weaker: its sum is checked only before the deletions. Not corrected. |
+| The leak check exempts `TableUsage` | Slightly weaker: its sum was checked only before the deletions. `findLeakedUsage` now requires afterwards that each row is in a replica and not zero, that replicas agree, and that the sum is the root directory. |
 | The kernel version test, the scrub's minimum duration, and two tests of T227 | Changed with the design |
 
 Not reviewed: the merge seeds, and bd315eb, which removes the tests of the page cache of immutable files with that cache.
 
-**26db4a2 changes the timing of a failing test instead of the product.** `TestDecommissionMovesReplicasOffANodeThatFills` failed 1 of 29 runs from T230. It now fills its node before placement moves anything. It still fails without `planSpaceBalance`, but no test shows T230. Fix T230, and then restore the former set-up.
+**26db4a2 changes the timing of a failing test instead of the product.** `TestDecommissionMovesReplicasOffANodeThatFills` failed 1 of 29 runs from T230. [T230 is now fixed](../bugs/n57-decommissions-hang.md), and the test is again as it was before that commit.
+
+Two tests changed with the behavior that they assert. `TestUpdateReplacesAnOlderLocalFile` required a replacement without `RENAME_EXCHANGE`, where `TestUpdateWithoutExchangeKeepsAnOlderLocalFile` now requires a refusal. `TestCommandsOnPathsInAMount` expects a new message for a mount point, and the former one for a local directory.

@@ -36,4 +36,9 @@ A tester ran the documented undelete while users changed the tree.
 - **A shard reuses no inode that another shard could reuse for a different source (T224).** Each shard lists every name, so it sees the conflict without communication, and makes a second pass if it saw it too late. Sharding by size and modification time would need no second pass, but a file that changed between two shards could then belong to none.
 - **`--update` removes the readers that the source lacks.** Keeping the whole mode restored private files into a directory that a user had recreated with 755. A directory that is restored from its own snapshot keeps its mode.
 - **A local file is checked after its displacement.** A check before `rename` lost the changes between the two. After `RENAME_EXCHANGE`, nobody can open the file by its name, so a read lease (no writer) and then its time decide for good. The temporary name carries the time limit, because the repeated copy would otherwise delete a changed file that a killed one had displaced. A write lease held across `rename` was rejected: it does not stop a rename onto the name, and blocks the file's users. On NFS, moving the file aside first would lose nothing, but an appender could then create a new, empty one.
+- **Where that check is impossible, the path fails without effect.** That is without `RENAME_EXCHANGE`, or without a lease. A hard link that keeps the displaced file would reveal a write in place, but not a rename onto the name. Neither that nor moving the file aside reveals a writer on another NFS client. A new file gets its name there by `link`, because `rename` after a check could replace one that had just appeared.
 - **`--update` refuses another user's directory (T225).** A `chown`, as without the flag, would lock that user out of the newer files that the flag keeps.
+
+## One file onto another
+
+A tester found that `nereid cp` dropped the ACL of its destination, and replaced a file that the user could not write. Copying the metadata to a new inode cannot keep another user's ownership, and races with a `setfacl`. In Nereid, the copy is therefore one transaction that truncates and writes the existing inode. Other filesystems have no such transaction, so the temporary file gets the metadata just before its rename. Where it cannot, the copy fails: a write in place, as by `cp`, would not be atomic.

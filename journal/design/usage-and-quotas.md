@@ -42,4 +42,19 @@ Two directories of one tree differ in their project meanwhile. Telling that from
 | Counting 50,052 inodes that the previous release wrote | Complete 2 s after the cluster was usable |
 | From the limit to `EDQUOT`, for one writer on a mount, in two runs each | Writes of 8 MiB: 1.1 and 1.2 s. 64 KiB: 2.1 and 2.4 s. 4 KiB: 2.7 and 2.9 s. 100 bytes: 3.6 and 3.7 s. |
 
-The delay is the time to the next checkpoint, plus up to 0.5 s for the collection and 2 s for the heartbeat. A delegated stream that takes over 2.5 s to fill a chunk or 8,192 records can therefore take up to 7.5 s to stop. It writes little in that time, so checkpoints were not made more frequent.
+The delay is the time to the next checkpoint, plus up to 0.5 s for the collection and 2 s for the heartbeat. A delegated stream that takes over 2.5 s to fill a chunk or 8,192 records could therefore take 7.5 s to stop. While any project exists, a holder now checkpoints after 1.5 s instead of 5. In virtual time, ten streams of 50 writes/s stopped after 1.2 to 3.7 s. Each slow stream then costs 0.67 commits/s instead of 0.2, also outside projects, because a holder does not know the project of its file.
+
+## Files without a name (T231)
+
+A conversion follows entries, so it missed an unlinked open file, an `O_TMPFILE`, and the output of a running `nereid write`. Nothing said where such a file had been. The orphan record, which an unlink writes anyway, now names the directory and up to 15 ancestors from the client's cache. The ancestors are needed because `rm -r` removes the directory too. Reading uncached ones would add round trips to an unlink, so a file all of whose recorded directories are gone stays outside.
+
+Only the last way to find those files was built.
+
+| Option | Outcome |
+|---|---|
+| The coordinator scans the stat keys | Rejected: a pinned orphan is in no work index, so each `quota set` would read every inode |
+| The reclaimer indexes pinned orphans in a system group | Rejected: a two-phase commit on one group for each, also without projects |
+| A write checks its own file | Rejected: an idle file would never count |
+| Each client reads the orphan keys of its open files when the conversions have ended | Chosen. A digest in the state that heartbeats already read signals that. It costs one read per 64 open files and conversion. |
+
+A file keeps a project that still exists, so that an outdated list of ancestors cannot move it out.
