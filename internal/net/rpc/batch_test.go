@@ -3,12 +3,15 @@ package rpc_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -88,5 +91,17 @@ func TestCloseWaitsForTheQueuedBatch(t *testing.T) {
 		require.Equal(t, 1, <-batchLengths)
 		requireOutcome(t, <-first, rpc.ErrUnreachable)
 		requireOutcome(t, <-queued, rpc.ErrUnreachable)
+	})
+}
+
+func TestMetricsIncludeBatchedCalls(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		handleBatches(f)
+		close(f.server.release)
+		require.NoError(t, <-f.startCall(t.Context(), methodCustom, &wire.Value{}, nil))
+
+		recorder := httptest.NewRecorder()
+		metrics.NewHandler(f.server.WriteMetrics).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
+		require.Contains(t, recorder.Body.String(), `nereid_rpc_duration_seconds_count{operation="`+methodCustom.Name+`"} 1`)
 	})
 }

@@ -42,7 +42,7 @@ func (s *Server) CountTransferredBytes() uint64 { return s.transferredBytes.Load
 func (s *Server) WriteMetrics(w metrics.Writer) {
 	for index := range s.handlers {
 		handler := s.handlers[index].Load()
-		if handler == nil || handler.handleCall == nil {
+		if handler == nil || handler.handleCall == nil && handler.batcher == nil {
 			continue
 		}
 		name, measured := handler.method.Name, &handler.metrics
