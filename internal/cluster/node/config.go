@@ -50,6 +50,8 @@ type Config struct {
 	CapacityBytes int64
 	SegmentBytes  int64
 	SplitBytes    int64
+	// HotHolderCount is kvserver.Config.HotHolderCount. Tests lower it.
+	HotHolderCount int
 	// MaxReadCacheBytes is payloadserver.Config.MaxCacheBytes.
 	MaxReadCacheBytes int64
 

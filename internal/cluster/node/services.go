@@ -177,6 +177,7 @@ func (i *instance) startClusterServices(membership *wire.ClusterMembership) erro
 		Router:            m.router,
 		RevokeDelegation:  m.revoker.Revoke,
 		SplitBytes:        config.SplitBytes,
+		HotHolderCount:    config.HotHolderCount,
 		MaxReadCacheBytes: config.MaxReadCacheBytes,
 		FindPeerUsage:     m.gossip.FindUsage,
 		FindReportedUsage: m.gossip.FindReportedUsage,

@@ -15,8 +15,6 @@ const (
 	cacheEntryBytes = 384
 	// purgeInterval is short against a lease, so that expired entries take little of maxCacheBytes.
 	purgeInterval = 200 * time.Millisecond
-	// leaseSafetyFactor allows for a node's clock that runs faster than this one.
-	leaseSafetyFactor = 0.9
 )
 
 type cacheKey struct {
@@ -51,11 +49,15 @@ type leaseCache struct {
 	recallCounts   recallCounts
 	// recent has copies of some entries. Its changes need the mutex.
 	recent recentLeases
+
+	proxiedKeys     map[cacheKey]*proxiedKey
+	renewalScanTime clock.Instant
 }
 
 func newLeaseCache() *leaseCache {
 	return &leaseCache{
 		entries: map[cacheKey]*cacheEntry{}, writeCounts: map[cacheKey]int{}, filters: map[cacheKey]*keyFilter{}, expiredWindows: newExpiredWindows(),
+		proxiedKeys: map[cacheKey]*proxiedKey{},
 	}
 }
 
@@ -73,6 +75,7 @@ func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*w
 			index := indexes[count]
 			if entries[index] = c.getEntry(reads[index]); entries[index] != nil {
 				entries[index].readTime = now
+				c.recordUse(reads[index].Group, reads[index].Key, now)
 				if now.Before(entries[index].expiry) {
 					results[index] = selectResult(entries[index].result, reads[index])
 				} else if filter := c.findExcludingFilter(reads[index].Group, reads[index].Key, now); filter != nil && reads[index].Selection == nil {
@@ -101,6 +104,7 @@ func (c *leaseCache) findValues(group uint64, values []*wire.Value, keys [][]byt
 			if values[index] = entry.result.Value; entry.result.DelegationId != nil {
 				return false
 			}
+			c.recordUse(group, key, now)
 			c.recent.addLease(&recentLease{cacheKey{group, string(key)}, entry.result.Value, entry.expiry})
 		} else if values[index] = nil; c.findExcludingFilter(group, key, now) == nil {
 			return false
@@ -137,7 +141,7 @@ func selectResult(leased *wire.ReadResult, read *wire.Read) *wire.ReadResult {
 	if scan == nil {
 		return result
 	}
-	if window == nil || scan.Offset < window.Offset || scan.EndOffset > window.EndOffset {
+	if !coversScan(window, scan) {
 		return nil
 	}
 	for _, extent := range window.Extents {
@@ -152,12 +156,17 @@ func selectResult(leased *wire.ReadResult, read *wire.Read) *wire.ReadResult {
 	return result
 }
 
-// fillEntry stores the result of a read that was sent after sendTime.
-func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.ReadResult, sendTime clock.Instant) {
+// coversScan is false for a nil window.
+func coversScan(window *wire.ExtentWindow, scan *wire.ExtentScan) bool {
+	return window != nil && window.Offset <= scan.Offset && scan.EndOffset <= window.EndOffset
+}
+
+// fillEntry stores the result of a read that was sent after sendTime. It returns the stored form, or nil.
+func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.ReadResult, sendTime clock.Instant) *wire.ReadResult {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.entries[cacheKey{read.Group, string(read.Key)}] != entry || c.sizeBytes >= maxCacheBytes {
-		return
+		return nil
 	}
 	leased := &wire.ReadResult{Value: result.Value, Timestamp: result.Timestamp, Window: result.Window, DelegationId: result.DelegationId, CheckpointSequence: result.CheckpointSequence}
 	previous := cmp.Or(entry.result, c.expiredWindows.takeResult(cacheKey{read.Group, string(read.Key)}))
@@ -169,10 +178,11 @@ func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.
 	entry.result, entry.sizeBytes = leased, sizeBytes
 	entry.expiry = getExpiry(result, sendTime)
 	c.recent.deleteLease(cacheKey{read.Group, string(read.Key)})
+	return leased
 }
 
 func getExpiry(result *wire.ReadResult, sendTime clock.Instant) clock.Instant {
-	return sendTime.Add(time.Duration(float64(result.LeaseNanoseconds) * leaseSafetyFactor))
+	return sendTime.Add(time.Duration(float64(result.LeaseNanoseconds) * wire.LeaseSafetyFactor))
 }
 
 func (c *leaseCache) deleteEntry(key cacheKey) {
@@ -195,6 +205,7 @@ func (c *leaseCache) purgeExpired(now clock.Instant) {
 		}
 	}
 	c.purgeFilters(now)
+	c.purgeProxiedKeys(now)
 }
 
 // findLease returns the leased value of key and the end of its lease, which is zero if there is none.

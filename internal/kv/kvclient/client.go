@@ -101,6 +101,9 @@ type Client struct {
 	pollers       recallPollers
 	subscriptions subscriptionTable
 	sharedHolds   sharedHoldTable
+	proxy         proxySelection
+	// forwardRecall is nil unless the client is an Upstream.
+	forwardRecall RecallFunc
 
 	pressures *flowcontrol.PressureCache
 	// slowUntil maps a node ID to the time.Time until which no writer waits for it, and readers prefer another replica.

@@ -103,7 +103,7 @@ func (c *Client) executeReads(ctx context.Context, batch *readBatch) ([]*wire.Re
 			return nil, err
 		}
 	}
-	if err := batch.readRanges(ctx, indexes); err != nil {
+	if err := batch.readMisses(ctx, indexes, true); err != nil {
 		return nil, err
 	}
 	batch.overlayRecords()
@@ -128,7 +128,10 @@ func (b *readBatch) readRanges(ctx context.Context, indexes []int) error {
 		}
 		parts, indexes = append(parts, indexes[:count]), indexes[count:]
 	}
-	if len(parts) == 1 {
+	switch len(parts) {
+	case 0:
+		return nil
+	case 1:
 		return b.readRange(ctx, parts[0])
 	}
 	workers, ctx := errgroup.WithContext(ctx)
@@ -170,6 +173,9 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 		return err
 	case len(response.ReadResults) != len(request.Reads):
 		return fmt.Errorf("%w: the response has %d results, expected %d", ErrUnavailable, len(response.ReadResults), len(request.Reads))
+	}
+	if b.cacheEntries != nil {
+		b.client.cache.recordHotKeys(b.reads, indexes, response.ReadResults)
 	}
 	if filter != nil {
 		b.client.cache.fillFilter(filter, request.Reads[len(indexes)], response.ReadResults[len(indexes)], sendTime)

@@ -47,6 +47,9 @@ func (c *Client) runRecallPoller(nodeID uint64) {
 			c.cache.recallKeys(response.Keys)
 			c.replaceRecalledLeases(response.Keys)
 			c.deliverChanges(response.Changes)
+			if c.forwardRecall != nil && c.forwardRecall(c.lifetime, response.Keys) != nil {
+				return
+			}
 			request.AcknowledgedBatchId = response.BatchId
 		} else if !clock.Sleep(c.lifetime, maxRetryDelay) {
 			return

@@ -75,6 +75,24 @@ func (h *restoreDetector) observeResponse(address string, response *wire.RangeRe
 	return nil
 }
 
+// admitProxiedCommand records command, which accompanies a proxy's result for group, unless it may be of another history than the
+// observed one. No leader has compared the two, but a restore ends every proposer. After a change of the proposer, a direct read decides.
+func (h *restoreDetector) admitProxiedCommand(group uint64, command *wire.AppliedCommand) bool {
+	if h == nil {
+		return true
+	}
+	h.mutex.Lock()
+	observed := h.intervals[h.findIndex(group)].command
+	h.mutex.Unlock()
+	if command.GetProposer().GetId() != observed.GetProposer().GetId() || command.GetRecoveryNumber() != observed.GetRecoveryNumber() {
+		return false
+	}
+	if command.GetProposer().GetSequence() > observed.GetProposer().GetSequence() {
+		h.recordCommand(command)
+	}
+	return true
+}
+
 func (h *restoreDetector) recordCommand(command *wire.AppliedCommand) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -78,6 +78,9 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
+	if read := request.GetRead(); read.GetProxyHop() == wire.ReadRequest_TO_PROXY {
+		return nil, s.serveAsProxy(ctx, read, response)
+	}
 	group := request.Group
 	replica := s.host.FindReplica(group)
 	if replica == nil {
@@ -117,7 +120,10 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 			response.PendingChanges = r.publishChanges(ctx, body.Transaction, response.Outcome)
 		}
 	case *wire.RangeRequest_Read:
-		if response.ReadResults, err = r.readKeys(ctx, body.Read); err == nil {
+		if body.Read.ProxyHop == wire.ReadRequest_FROM_PROXY {
+			response.ReadResults, err = r.readForProxy(ctx, body.Read)
+		} else if response.ReadResults, err = r.readKeys(ctx, body.Read); err == nil {
+			s.labelHotKeys(body.Read, response.ReadResults)
 			r.followReference(ctx, body.Read, response.ReadResults)
 		}
 	case *wire.RangeRequest_ReadBytes:

@@ -152,6 +152,7 @@ func countChunkBytes(transaction *wire.Transaction) (byteCount int64) {
 // WriteMetrics writes the metrics of the requests.
 func (s *Store) WriteMetrics(w metrics.Writer) {
 	s.logs.WriteMetrics(w)
+	s.leaseProxy.WriteMetrics(w)
 	m := &s.requestMetrics
 	for kind := range RequestKindCount {
 		w.WriteOperation("store_request", "store requests", kind.String(), &m.Operations[kind])

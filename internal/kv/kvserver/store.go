@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/leaseproxy"
 	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
 	"github.com/nereidfs/nereid/internal/kv/payloadserver"
@@ -42,6 +43,8 @@ type Config struct {
 	RevokeDelegation RevokeFunc
 	// SplitBytes is the size at which a range splits. 0 selects DefaultSplitBytes.
 	SplitBytes int64
+	// HotHolderCount is the number of holders from which clients read a key through lease proxies. 0 selects DefaultHotHolderCount.
+	HotHolderCount int
 	// MaxReadCacheBytes is payloadserver.Config.MaxCacheBytes.
 	MaxReadCacheBytes int64
 	// FindPeerUsage returns the space of another node, if that is live. A result with at most requiredBytes for rows is current.
@@ -78,6 +81,8 @@ type Store struct {
 	barriers          barrierGate
 	attempts          attemptSet
 	leases            *readlease.Table
+	leaseProxy        *leaseproxy.Proxy
+	hotHolderCount    int
 	logs              *recordlog.Store
 	revocations       *revocationSet
 	space             spaceAccount
@@ -109,6 +114,7 @@ func Open(config Config) (*Store, error) {
 		checkServing:      config.CheckServing,
 		clock:             &nodeClock{source: config.Replication.Clock, wall: liveness.NewWallClock(config.Replication.Clock)},
 		leases:            readlease.NewTable(config.Replication.Clock),
+		hotHolderCount:    cmp.Or(config.HotHolderCount, DefaultHotHolderCount),
 		revocations:       newRevocationSet(config.RevokeDelegation),
 		attempts:          attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
@@ -139,6 +145,7 @@ func Open(config Config) (*Store, error) {
 		s.payloadServer.Close()
 		return nil, err
 	}
+	s.leaseProxy = leaseproxy.New(s.clock.source, s.leases, s.router)
 	s.tasks, s.lifetime = concurrent.NewGroup()
 	rpc.Handle(config.Replication.Server, kvclient.MethodExecute, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kvclient.MethodExecuteBulk, s.handleMeasuredRequest)
@@ -155,6 +162,7 @@ func Open(config Config) (*Store, error) {
 // Close stops the replicas, and waits for requests and background work.
 func (s *Store) Close() {
 	s.tasks.Cancel()
+	s.leaseProxy.Close()
 	s.host.Close()
 	s.payloadServer.Close()
 	s.tasks.Wait()

@@ -80,6 +80,7 @@ func (s *Store) runSweeps(ctx context.Context) {
 	for {
 		s.clock.recordSample()
 		s.leases.DropExpired()
+		s.leaseProxy.DropIdle()
 		limits := sweepLimits{
 			recoveryTimestamp:   s.clock.getPastTimestamp(recoveryDelay),
 			holdTimestamp:       s.clock.getPastTimestamp(holdTimeout),

@@ -18,7 +18,7 @@ func validateRequest(request *wire.RangeRequest) error {
 	case *wire.RangeRequest_Transaction:
 		return errors.Join(validateTransaction(request.Group, body.Transaction), validateLeasedReads(request.LeasedReads))
 	case *wire.RangeRequest_Read:
-		return validateReads(body.Read)
+		return errors.Join(validateReads(body.Read), validateProxyHop(body.Read))
 	case *wire.RangeRequest_ReadBytes:
 		if read := body.ReadBytes; read.Length == 0 || read.Length > wire.MaxPayloadSize || read.Offset < 0 || read.Offset+int64(read.Length) < 0 {
 			return fmt.Errorf("cannot read %d bytes at offset %d; the length must be in [1, %d]", read.Length, read.Offset, wire.MaxPayloadSize)

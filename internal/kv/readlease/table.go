@@ -26,6 +26,8 @@ type Key struct {
 	Key   string
 	// IsPrefix selects the lease of a wire.KeyHashScan, which covers the keys that extend Key.
 	IsPrefix bool
+	// IsProxied selects the grants that the node has made as a lease proxy. It may also lead the range of the key.
+	IsProxied bool
 }
 
 // Table holds the grants of one node. It is safe for concurrent use.
@@ -106,6 +108,16 @@ func (t *Table) Grant(clientID uint64, key Key, expiry time.Duration) bool {
 		state.grants = slices.Insert(state.grants, index, grant{clientID: clientID, expiry: expiry})
 	}
 	return true
+}
+
+// CountHolders counts the clients with a grant on key, including those whose grants have ended since the last DropExpired.
+func (t *Table) CountHolders(key Key) int {
+	s := t.lockShard(key)
+	defer s.mutex.Unlock()
+	if state := s.keys[key]; state != nil {
+		return len(state.grants)
+	}
+	return 0
 }
 
 // BeginWrite stops grants on keys, and returns once no client but writerID may

@@ -91,6 +91,58 @@ func (RangeError_Code) EnumDescriptor() ([]byte, []int) {
 	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{5, 0}
 }
 
+// ProxyHop marks the requests of package leaseproxy.
+type ReadRequest_ProxyHop int32
+
+const (
+	ReadRequest_DIRECT ReadRequest_ProxyHop = 0
+	// Any node answers TO_PROXY, for keys of any ranges. Only the consecutive required reads of one group share a snapshot.
+	ReadRequest_TO_PROXY ReadRequest_ProxyHop = 1
+	// With FROM_PROXY, the leader omits the keys that are locked or delegated.
+	ReadRequest_FROM_PROXY ReadRequest_ProxyHop = 2
+)
+
+// Enum value maps for ReadRequest_ProxyHop.
+var (
+	ReadRequest_ProxyHop_name = map[int32]string{
+		0: "DIRECT",
+		1: "TO_PROXY",
+		2: "FROM_PROXY",
+	}
+	ReadRequest_ProxyHop_value = map[string]int32{
+		"DIRECT":     0,
+		"TO_PROXY":   1,
+		"FROM_PROXY": 2,
+	}
+)
+
+func (x ReadRequest_ProxyHop) Enum() *ReadRequest_ProxyHop {
+	p := new(ReadRequest_ProxyHop)
+	*p = x
+	return p
+}
+
+func (x ReadRequest_ProxyHop) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReadRequest_ProxyHop) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_net_wire_request_proto_enumTypes[1].Descriptor()
+}
+
+func (ReadRequest_ProxyHop) Type() protoreflect.EnumType {
+	return &file_internal_net_wire_request_proto_enumTypes[1]
+}
+
+func (x ReadRequest_ProxyHop) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReadRequest_ProxyHop.Descriptor instead.
+func (ReadRequest_ProxyHop) EnumDescriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type HoldRequest_Action int32
 
 const (
@@ -125,11 +177,11 @@ func (x HoldRequest_Action) String() string {
 }
 
 func (HoldRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_net_wire_request_proto_enumTypes[1].Descriptor()
+	return file_internal_net_wire_request_proto_enumTypes[2].Descriptor()
 }
 
 func (HoldRequest_Action) Type() protoreflect.EnumType {
-	return &file_internal_net_wire_request_proto_enumTypes[1]
+	return &file_internal_net_wire_request_proto_enumTypes[2]
 }
 
 func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
@@ -877,9 +929,12 @@ type ReadRequest struct {
 	// The first node sets is_from_reader for a read-only credential.
 	IsFromReader bool `protobuf:"varint,70,opt,name=is_from_reader,json=isFromReader,proto3" json:"is_from_reader,omitempty"`
 	// With is_named_snapshot, the range must list timestamp, and no hold is needed.
-	IsNamedSnapshot bool `protobuf:"varint,80,opt,name=is_named_snapshot,json=isNamedSnapshot,proto3" json:"is_named_snapshot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsNamedSnapshot bool                 `protobuf:"varint,80,opt,name=is_named_snapshot,json=isNamedSnapshot,proto3" json:"is_named_snapshot,omitempty"`
+	ProxyHop        ReadRequest_ProxyHop `protobuf:"varint,4,opt,name=proxy_hop,json=proxyHop,proto3,enum=nereid.wire.ReadRequest_ProxyHop" json:"proxy_hop,omitempty"`
+	// A proxy omits each of the last optional_read_count reads unless it has a lease on the key.
+	OptionalReadCount uint32 `protobuf:"varint,5,opt,name=optional_read_count,json=optionalReadCount,proto3" json:"optional_read_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -952,6 +1007,20 @@ func (x *ReadRequest) GetIsNamedSnapshot() bool {
 		return x.IsNamedSnapshot
 	}
 	return false
+}
+
+func (x *ReadRequest) GetProxyHop() ReadRequest_ProxyHop {
+	if x != nil {
+		return x.ProxyHop
+	}
+	return ReadRequest_DIRECT
+}
+
+func (x *ReadRequest) GetOptionalReadCount() uint32 {
+	if x != nil {
+		return x.OptionalReadCount
+	}
+	return 0
 }
 
 // Read selects one key, or with a selection, several.
@@ -1642,6 +1711,12 @@ type ReadResult struct {
 	RecoveryNumber uint64 `protobuf:"varint,11,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// referenced_results is empty, or has the results of Reference.key and Reference.header_key, from a later snapshot.
 	ReferencedResults []*ReadResult `protobuf:"bytes,12,rep,name=referenced_results,json=referencedResults,proto3" json:"referenced_results,omitempty"`
+	// is_hot reports so many holders of the key that the sender should use a lease proxy.
+	IsHot bool `protobuf:"varint,13,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	// is_omitted makes the other fields meaningless. It occurs only with ReadRequest.proxy_hop.
+	IsOmitted bool `protobuf:"varint,14,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
+	// last_command is the RangeResponse.last_command with which a proxy has received the result.
+	LastCommand *AppliedCommand `protobuf:"bytes,15,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
 	// delegation_id is set if the result lacks the records of that delegation after checkpoint_sequence.
 	DelegationId       *RequestID          `protobuf:"bytes,40,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
 	CheckpointSequence uint64              `protobuf:"varint,41,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
@@ -1760,6 +1835,27 @@ func (x *ReadResult) GetRecoveryNumber() uint64 {
 func (x *ReadResult) GetReferencedResults() []*ReadResult {
 	if x != nil {
 		return x.ReferencedResults
+	}
+	return nil
+}
+
+func (x *ReadResult) GetIsHot() bool {
+	if x != nil {
+		return x.IsHot
+	}
+	return false
+}
+
+func (x *ReadResult) GetIsOmitted() bool {
+	if x != nil {
+		return x.IsOmitted
+	}
+	return false
+}
+
+func (x *ReadResult) GetLastCommand() *AppliedCommand {
+	if x != nil {
+		return x.LastCommand
 	}
 	return nil
 }
@@ -2615,14 +2711,22 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"STATE_LOST\x10<\x12\x1a\n" +
 	"\x16NAMED_SNAPSHOT_DELETED\x10P\x12\x1a\n" +
-	"\x16NAMED_SNAPSHOT_DAMAGED\x10Q\"\x96\x02\n" +
+	"\x16NAMED_SNAPSHOT_DAMAGED\x10Q\"\xbc\x03\n" +
 	"\vReadRequest\x12'\n" +
 	"\x05reads\x18\x01 \x03(\v2\x11.nereid.wire.ReadR\x05reads\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12&\n" +
 	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\x12F\n" +
 	"\x13held_delegation_ids\x18( \x03(\v2\x16.nereid.wire.RequestIDR\x11heldDelegationIds\x12$\n" +
 	"\x0eis_from_reader\x18F \x01(\bR\fisFromReader\x12*\n" +
-	"\x11is_named_snapshot\x18P \x01(\bR\x0fisNamedSnapshot\"\xa0\x03\n" +
+	"\x11is_named_snapshot\x18P \x01(\bR\x0fisNamedSnapshot\x12>\n" +
+	"\tproxy_hop\x18\x04 \x01(\x0e2!.nereid.wire.ReadRequest.ProxyHopR\bproxyHop\x12.\n" +
+	"\x13optional_read_count\x18\x05 \x01(\rR\x11optionalReadCount\"4\n" +
+	"\bProxyHop\x12\n" +
+	"\n" +
+	"\x06DIRECT\x10\x00\x12\f\n" +
+	"\bTO_PROXY\x10\x01\x12\x0e\n" +
+	"\n" +
+	"FROM_PROXY\x10\x02\"\xa0\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
@@ -2677,7 +2781,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xc2\x05\n" +
+	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xb8\x06\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x05value\x18\x01 \x01(\v2\x12.nereid.wire.ValueR\x05value\x12$\n" +
@@ -2694,7 +2798,11 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x12lacks_registration\x18\n" +
 	" \x01(\bR\x11lacksRegistration\x12'\n" +
 	"\x0frecovery_number\x18\v \x01(\x04R\x0erecoveryNumber\x12F\n" +
-	"\x12referenced_results\x18\f \x03(\v2\x17.nereid.wire.ReadResultR\x11referencedResults\x12;\n" +
+	"\x12referenced_results\x18\f \x03(\v2\x17.nereid.wire.ReadResultR\x11referencedResults\x12\x15\n" +
+	"\x06is_hot\x18\r \x01(\bR\x05isHot\x12\x1d\n" +
+	"\n" +
+	"is_omitted\x18\x0e \x01(\bR\tisOmitted\x12>\n" +
+	"\flast_command\x18\x0f \x01(\v2\x1b.nereid.wire.AppliedCommandR\vlastCommand\x12;\n" +
 	"\rdelegation_id\x18( \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12/\n" +
 	"\x13checkpoint_sequence\x18) \x01(\x04R\x12checkpointSequence\x12H\n" +
 	"\x0fnamed_snapshots\x18P \x01(\v2\x1f.nereid.wire.SnapshotTimestampsR\x0enamedSnapshots\"t\n" +
@@ -2772,115 +2880,118 @@ func file_internal_net_wire_request_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_request_proto_rawDescData
 }
 
-var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_net_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),       // 0: nereid.wire.RangeError.Code
-	(HoldRequest_Action)(0),    // 1: nereid.wire.HoldRequest.Action
-	(*RangeRequest)(nil),       // 2: nereid.wire.RangeRequest
-	(*ReserveRequest)(nil),     // 3: nereid.wire.ReserveRequest
-	(*Proposer)(nil),           // 4: nereid.wire.Proposer
-	(*AppliedCommand)(nil),     // 5: nereid.wire.AppliedCommand
-	(*RangeResponse)(nil),      // 6: nereid.wire.RangeResponse
-	(*RangeError)(nil),         // 7: nereid.wire.RangeError
-	(*ReadRequest)(nil),        // 8: nereid.wire.ReadRequest
-	(*Read)(nil),               // 9: nereid.wire.Read
-	(*Reference)(nil),          // 10: nereid.wire.Reference
-	(*Subscribe)(nil),          // 11: nereid.wire.Subscribe
-	(*Change)(nil),             // 12: nereid.wire.Change
-	(*KeyHashScan)(nil),        // 13: nereid.wire.KeyHashScan
-	(*Scan)(nil),               // 14: nereid.wire.Scan
-	(*ExtentScan)(nil),         // 15: nereid.wire.ExtentScan
-	(*Row)(nil),                // 16: nereid.wire.Row
-	(*ReadResult)(nil),         // 17: nereid.wire.ReadResult
-	(*ExtentWindow)(nil),       // 18: nereid.wire.ExtentWindow
-	(*RecallRequest)(nil),      // 19: nereid.wire.RecallRequest
-	(*RecallResponse)(nil),     // 20: nereid.wire.RecallResponse
-	(*ReadBytesRequest)(nil),   // 21: nereid.wire.ReadBytesRequest
-	(*PayloadSlice)(nil),       // 22: nereid.wire.PayloadSlice
-	(*WatchRequest)(nil),       // 23: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),      // 24: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil),   // 25: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),        // 26: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),     // 27: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),     // 28: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),    // 29: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),        // 30: nereid.wire.Transaction
-	(*LogKeyRequest)(nil),      // 31: nereid.wire.LogKeyRequest
-	(*UsageRequest)(nil),       // 32: nereid.wire.UsageRequest
-	(*Outcome)(nil),            // 33: nereid.wire.Outcome
-	(*LogDescriptor)(nil),      // 34: nereid.wire.LogDescriptor
-	(*UsageReport)(nil),        // 35: nereid.wire.UsageReport
-	(*Route)(nil),              // 36: nereid.wire.Route
-	(*RequestID)(nil),          // 37: nereid.wire.RequestID
-	(*NamedSnapshotScan)(nil),  // 38: nereid.wire.NamedSnapshotScan
-	(*Value)(nil),              // 39: nereid.wire.Value
-	(*Extent)(nil),             // 40: nereid.wire.Extent
-	(*SnapshotTimestamps)(nil), // 41: nereid.wire.SnapshotTimestamps
-	(*PayloadReference)(nil),   // 42: nereid.wire.PayloadReference
-	(*Operation)(nil),          // 43: nereid.wire.Operation
+	(ReadRequest_ProxyHop)(0),  // 1: nereid.wire.ReadRequest.ProxyHop
+	(HoldRequest_Action)(0),    // 2: nereid.wire.HoldRequest.Action
+	(*RangeRequest)(nil),       // 3: nereid.wire.RangeRequest
+	(*ReserveRequest)(nil),     // 4: nereid.wire.ReserveRequest
+	(*Proposer)(nil),           // 5: nereid.wire.Proposer
+	(*AppliedCommand)(nil),     // 6: nereid.wire.AppliedCommand
+	(*RangeResponse)(nil),      // 7: nereid.wire.RangeResponse
+	(*RangeError)(nil),         // 8: nereid.wire.RangeError
+	(*ReadRequest)(nil),        // 9: nereid.wire.ReadRequest
+	(*Read)(nil),               // 10: nereid.wire.Read
+	(*Reference)(nil),          // 11: nereid.wire.Reference
+	(*Subscribe)(nil),          // 12: nereid.wire.Subscribe
+	(*Change)(nil),             // 13: nereid.wire.Change
+	(*KeyHashScan)(nil),        // 14: nereid.wire.KeyHashScan
+	(*Scan)(nil),               // 15: nereid.wire.Scan
+	(*ExtentScan)(nil),         // 16: nereid.wire.ExtentScan
+	(*Row)(nil),                // 17: nereid.wire.Row
+	(*ReadResult)(nil),         // 18: nereid.wire.ReadResult
+	(*ExtentWindow)(nil),       // 19: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),      // 20: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),     // 21: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil),   // 22: nereid.wire.ReadBytesRequest
+	(*PayloadSlice)(nil),       // 23: nereid.wire.PayloadSlice
+	(*WatchRequest)(nil),       // 24: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),      // 25: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil),   // 26: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),        // 27: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),     // 28: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),     // 29: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),    // 30: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),        // 31: nereid.wire.Transaction
+	(*LogKeyRequest)(nil),      // 32: nereid.wire.LogKeyRequest
+	(*UsageRequest)(nil),       // 33: nereid.wire.UsageRequest
+	(*Outcome)(nil),            // 34: nereid.wire.Outcome
+	(*LogDescriptor)(nil),      // 35: nereid.wire.LogDescriptor
+	(*UsageReport)(nil),        // 36: nereid.wire.UsageReport
+	(*Route)(nil),              // 37: nereid.wire.Route
+	(*RequestID)(nil),          // 38: nereid.wire.RequestID
+	(*NamedSnapshotScan)(nil),  // 39: nereid.wire.NamedSnapshotScan
+	(*Value)(nil),              // 40: nereid.wire.Value
+	(*Extent)(nil),             // 41: nereid.wire.Extent
+	(*SnapshotTimestamps)(nil), // 42: nereid.wire.SnapshotTimestamps
+	(*PayloadReference)(nil),   // 43: nereid.wire.PayloadReference
+	(*Operation)(nil),          // 44: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
-	30, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
-	8,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
-	21, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	23, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	24, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	25, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	26, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	27, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	28, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	29, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
-	3,  // 10: nereid.wire.RangeRequest.reserve:type_name -> nereid.wire.ReserveRequest
-	31, // 11: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
-	32, // 12: nereid.wire.RangeRequest.usage:type_name -> nereid.wire.UsageRequest
-	9,  // 13: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
-	5,  // 14: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
-	4,  // 15: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
-	7,  // 16: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	33, // 17: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	17, // 18: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	22, // 19: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
-	12, // 20: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
-	34, // 21: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
-	5,  // 22: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
-	35, // 23: nereid.wire.RangeResponse.usage:type_name -> nereid.wire.UsageReport
+	31, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	9,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
+	22, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
+	24, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	25, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	26, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	27, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	28, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	29, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	30, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	4,  // 10: nereid.wire.RangeRequest.reserve:type_name -> nereid.wire.ReserveRequest
+	32, // 11: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
+	33, // 12: nereid.wire.RangeRequest.usage:type_name -> nereid.wire.UsageRequest
+	10, // 13: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
+	6,  // 14: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
+	5,  // 15: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
+	8,  // 16: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
+	34, // 17: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	18, // 18: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	23, // 19: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
+	13, // 20: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
+	35, // 21: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
+	6,  // 22: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
+	36, // 23: nereid.wire.RangeResponse.usage:type_name -> nereid.wire.UsageReport
 	0,  // 24: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	36, // 25: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	9,  // 26: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	37, // 27: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
-	14, // 28: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	15, // 29: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	13, // 30: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	11, // 31: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	38, // 32: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
-	10, // 33: nereid.wire.Read.reference:type_name -> nereid.wire.Reference
-	39, // 34: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	39, // 35: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	16, // 36: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	40, // 37: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	18, // 38: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	17, // 39: nereid.wire.ReadResult.referenced_results:type_name -> nereid.wire.ReadResult
-	37, // 40: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
-	41, // 41: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
-	40, // 42: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	9,  // 43: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	12, // 44: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	42, // 45: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
-	12, // 46: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	37, // 47: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	37, // 48: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	37, // 49: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 50: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	37, // 51: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	37, // 52: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	43, // 53: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	37, // 54: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	37, // 25: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	10, // 26: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	38, // 27: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
+	1,  // 28: nereid.wire.ReadRequest.proxy_hop:type_name -> nereid.wire.ReadRequest.ProxyHop
+	15, // 29: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	16, // 30: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	14, // 31: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	12, // 32: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	39, // 33: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
+	11, // 34: nereid.wire.Read.reference:type_name -> nereid.wire.Reference
+	40, // 35: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	40, // 36: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	17, // 37: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	41, // 38: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	19, // 39: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	18, // 40: nereid.wire.ReadResult.referenced_results:type_name -> nereid.wire.ReadResult
+	6,  // 41: nereid.wire.ReadResult.last_command:type_name -> nereid.wire.AppliedCommand
+	38, // 42: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	42, // 43: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
+	41, // 44: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	10, // 45: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	13, // 46: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	43, // 47: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
+	13, // 48: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	38, // 49: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	38, // 50: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	38, // 51: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	2,  // 52: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	38, // 53: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	38, // 54: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	44, // 55: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	38, // 56: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -2920,7 +3031,7 @@ func file_internal_net_wire_request_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_request_proto_rawDesc), len(file_internal_net_wire_request_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -305,6 +305,8 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.LeaseClientId = m.LeaseClientId
 	r.IsFromReader = m.IsFromReader
 	r.IsNamedSnapshot = m.IsNamedSnapshot
+	r.ProxyHop = m.ProxyHop
+	r.OptionalReadCount = m.OptionalReadCount
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Read, len(rhs))
 		for k, v := range rhs {
@@ -579,6 +581,9 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.Window = m.Window.CloneVT()
 	r.LacksRegistration = m.LacksRegistration
 	r.RecoveryNumber = m.RecoveryNumber
+	r.IsHot = m.IsHot
+	r.IsOmitted = m.IsOmitted
+	r.LastCommand = m.LastCommand.CloneVT()
 	r.DelegationId = m.DelegationId.CloneVT()
 	r.CheckpointSequence = m.CheckpointSequence
 	r.NamedSnapshots = m.NamedSnapshots.CloneVT()
@@ -1675,6 +1680,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.OptionalReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OptionalReadCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ProxyHop != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProxyHop))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LeaseClientId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaseClientId))
@@ -2352,6 +2367,36 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.LastCommand != nil {
+		size, err := m.LastCommand.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if m.IsOmitted {
+		i--
+		if m.IsOmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.IsHot {
+		i--
+		if m.IsHot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.ReferencedResults) > 0 {
 		for iNdEx := len(m.ReferencedResults) - 1; iNdEx >= 0; iNdEx-- {
@@ -3502,6 +3547,12 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.LeaseClientId != 0 {
 		n += 9
 	}
+	if m.ProxyHop != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProxyHop))
+	}
+	if m.OptionalReadCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OptionalReadCount))
+	}
 	if len(m.HeldDelegationIds) > 0 {
 		for _, e := range m.HeldDelegationIds {
 			l = e.SizeVT()
@@ -3818,6 +3869,16 @@ func (m *ReadResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsHot {
+		n += 2
+	}
+	if m.IsOmitted {
+		n += 2
+	}
+	if m.LastCommand != nil {
+		l = m.LastCommand.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DelegationId != nil {
 		l = m.DelegationId.SizeVT()
@@ -5771,6 +5832,44 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaseClientId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProxyHop", wireType)
+			}
+			m.ProxyHop = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProxyHop |= ReadRequest_ProxyHop(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OptionalReadCount", wireType)
+			}
+			m.OptionalReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OptionalReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldDelegationIds", wireType)
@@ -7565,6 +7664,82 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReferencedResults = append(m.ReferencedResults, &ReadResult{})
 			if err := m.ReferencedResults[len(m.ReferencedResults)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHot = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOmitted = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommand", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastCommand == nil {
+				m.LastCommand = &AppliedCommand{}
+			}
+			if err := m.LastCommand.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

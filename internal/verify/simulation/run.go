@@ -216,6 +216,7 @@ func (s *simulation) startCluster(seed uint64) {
 			// The node starts on this goroutine, whose caller leaves the process again.
 			s.scheduler.SetProcess(getNodeProcess(index))
 			config.SplitBytes, config.RepairDelay = s.scenario.SplitBytes, s.scenario.RepairDelay
+			config.HotHolderCount = s.scenario.HotHolderCount
 			if s.scenario.MergesRanges {
 				config.MergeDelay = mergeDelay
 			}

@@ -28,7 +28,9 @@ type scenario struct {
 	ClientCount int
 	// LeaseProbability is the share of the clients that use read leases.
 	LeaseProbability float64
-	CallTimeout      time.Duration
+	// HotHolderCount is 1 or 2 if the clients use lease proxies, and otherwise 0.
+	HotHolderCount int
+	CallTimeout    time.Duration
 	// ObserverProbability is the share of the changes that a second client reads directly before and after.
 	ObserverProbability float64
 
@@ -84,6 +86,7 @@ func drawScenario(seed uint64) scenario {
 			s.Faults = append(s.Faults, kind.name)
 		}
 	}
+	s.HotHolderCount = drawElement(0, 0, 0, 1, 1, 2)
 	return s
 }
 
