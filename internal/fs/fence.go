@@ -33,9 +33,14 @@ func (file *File) getLockSession() uint64 {
 
 // fenceByHolders returns a File for one change through file, under the locks of the selected holders. It must not be closed.
 func (file *File) fenceByHolders(isSelected func(lockHolder) bool) *File {
+	return file.fenceBySession(file.findFenceSession(isSelected))
+}
+
+// fenceBySession returns a File whose changes require the pin of sessionID, unless that is 0. It must not be closed.
+func (file *File) fenceBySession(sessionID uint64) *File {
 	fenced := &File{
 		fileSystem: file.fileSystem, open: file.open, flags: file.flags, isDirectory: file.isDirectory, reader: file.reader, writer: file.writer,
-		fenceSessionID: new(file.findFenceSession(isSelected)),
+		opener: file.opener, fenceSessionID: &sessionID,
 	}
 	fenced.isClosed.Store(file.isClosed.Load())
 	return fenced

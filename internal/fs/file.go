@@ -34,6 +34,8 @@ type File struct {
 	isClosed    atomic.Bool
 	// fenceSessionID, if not nil, replaces the session of the file's own locks. See fenceByHolders.
 	fenceSessionID *uint64
+	// opener is nil unless SetOpener has found that its locks can fence the file.
+	opener *opener
 }
 
 // newFile adds a handle to the open table. It must precede the read or the
@@ -63,6 +65,7 @@ func (file *File) Close(ctx context.Context) error {
 		return file.checkOpen()
 	}
 	defer file.fileSystem.openTable.removeHandle(file.open)
+	file.removeOpener()
 	_ = file.Flush(ctx) // The file is closed.
 	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file })
 }
@@ -182,6 +185,10 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 	if err := file.checkWritable(); err != nil {
 		return 0, err
 	}
+	file, err := file.fenceByOpener(ctx)
+	if err != nil {
+		return 0, err
+	}
 	if request.Length <= 0 {
 		if err := file.checkFence(ctx); err != nil {
 			return 0, err
@@ -189,7 +196,7 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 		return file.commitWrite(ctx, request, nil)
 	}
 	var size int64
-	err := file.changeBytes(ctx, credentials, len(request.Operations), func(operations []*wire.Operation) (err error) {
+	err = file.changeBytes(ctx, credentials, len(request.Operations), func(operations []*wire.Operation) (err error) {
 		size, err = file.commitWrite(ctx, request, operations)
 		return err
 	})
@@ -250,6 +257,10 @@ func (file *File) Allocate(ctx context.Context, credentials Credentials, mode ui
 		return fmt.Errorf("fallocate mode %#x: %w", mode, syscall.EOPNOTSUPP)
 	}
 	if err := file.checkWritable(); err != nil {
+		return err
+	}
+	file, err := file.fenceByOpener(ctx)
+	if err != nil {
 		return err
 	}
 	inode := file.GetInode()

@@ -210,6 +210,7 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 		f.openTable.removeOwner(file.open, request.Owner)
 	case err == nil && !hasConflict, isUnavailable(err):
 		f.openTable.recordLock(file, request, lock.IsAttachment, err == nil)
+		file.recordSharedMemoryUser(request.Owner, lock)
 	}
 	if err == nil && hasConflict {
 		err = fmt.Errorf("another owner has a lock on inode %#x: %w", file.GetInode(), syscall.EAGAIN)

@@ -23,6 +23,8 @@ type openTable struct {
 	// generation rises after each read of the epoch.
 	generation uint64
 	inodes     map[uint64]*openInode
+	// sharedMemoryUsers can include former users.
+	sharedMemoryUsers []sharedMemoryUser
 }
 
 // openInode is shared by all handles of an inode. It is in the table while it

@@ -109,7 +109,7 @@ func (t *transactor) addPin(ctx context.Context, sessionID, inode uint64) (isLiv
 	// The index is complete once the session has ended, because it cannot grow without the heartbeat key.
 	if _, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: group, Operations: []*wire.Operation{
 		kvclient.Check(group, schema.HeartbeatKey(sessionID), kvclient.Exists()),
-		kvclient.Put(group, schema.PinIndexKey(sessionID, inode), &wire.Value{}),
+		kvclient.Put(group, schema.PinIndexKey(sessionID, inode), &wire.Value{}).WithGuards(kvclient.IsAbsent()),
 	}}); err != nil {
 		return false, false, kvclient.IgnoreConditionError(err)
 	}

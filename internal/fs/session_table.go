@@ -52,21 +52,28 @@ func (t *SessionTable) ReleasePin(ctx context.Context, sessionID, inode uint64) 
 
 // RemoveEndedSession releases the pins and locks of a session that has ended, and then its last key.
 // Each range proceeds by itself and begins with the locks, so neither the other pins nor an outage delays those.
+// Only the locks of an inode with a claim wait, for the deletion of the dependent pins (process_fence.go).
 func (t *SessionTable) RemoveEndedSession(ctx context.Context, sessionID uint64) error {
 	client, group := t.transactor.kv, schema.GetSessionGroup(sessionID)
-	var inodes []uint64
+	var inodes, dependentInodes []uint64
 	err := client.VisitPrefix(ctx, group, schema.PinIndexPrefix(sessionID), func(rows []*wire.Row) error {
 		for _, row := range rows {
 			inodes = append(inodes, schema.ParseTrailingID(row.Key))
+			if row.Value.GetField(schema.PinIndexFieldIsDependent) != 0 {
+				dependentInodes = append(dependentInodes, inodes[len(inodes)-1])
+			}
 		}
 		return nil
 	})
 	var ranges errgroup.Group
 	if err == nil && len(inodes) > 0 {
+		var fence errgroup.Group
+		fence.Go(func() error { return t.deletePinKeys(ctx, sessionID, dependentInodes) })
+		ranges.Go(fence.Wait)
 		err = client.VisitRanges(ctx, inodes[0], inodes[len(inodes)-1], 1, func(_ context.Context, firstGroup, lastGroup uint64) error {
 			startIndex, _ := slices.BinarySearch(inodes, firstGroup)
 			if count := sort.Search(len(inodes)-startIndex, func(index int) bool { return inodes[startIndex+index] > lastGroup }); count > 0 {
-				ranges.Go(func() error { return t.releaseRangePins(ctx, sessionID, inodes[startIndex:][:count]) })
+				ranges.Go(func() error { return t.releaseRangePins(ctx, sessionID, inodes[startIndex:][:count], fence.Wait) })
 			}
 			return nil
 		})
@@ -81,9 +88,28 @@ func (t *SessionTable) RemoveEndedSession(ctx context.Context, sessionID uint64)
 	return err
 }
 
-// releaseRangePins takes the pinned inodes of one range.
-func (t *SessionTable) releaseRangePins(ctx context.Context, sessionID uint64, inodes []uint64) error {
-	if err := t.releaseLocks(ctx, sessionID, inodes); err != nil {
+// deletePinKeys fails the fenced changes of inodes by sessionID, and keeps its locks there.
+func (t *SessionTable) deletePinKeys(ctx context.Context, sessionID uint64, inodes []uint64) error {
+	var workers errgroup.Group
+	workers.SetLimit(kvclient.MaxBatchLength)
+	for _, inode := range inodes {
+		workers.Go(func() error {
+			_, err := t.transactor.kv.CommitIdempotent(ctx, kvclient.Delete(inode, schema.PinKey(sessionID)))
+			return err
+		})
+	}
+	return workers.Wait()
+}
+
+// releaseRangePins takes the pinned inodes of one range. It calls waitForFence before it releases a claim.
+func (t *SessionTable) releaseRangePins(ctx context.Context, sessionID uint64, inodes []uint64, waitForFence func() error) error {
+	claimedInodes, err := t.releaseLocks(ctx, sessionID, inodes, false)
+	if err == nil && len(claimedInodes) > 0 {
+		if err = waitForFence(); err == nil {
+			_, err = t.releaseLocks(ctx, sessionID, claimedInodes, true)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	workers, ctx := errgroup.WithContext(ctx)
@@ -101,7 +127,8 @@ func (t *SessionTable) releaseRangePins(ctx context.Context, sessionID uint64, i
 }
 
 // releaseLocks removes the pins of sessionID from those of inodes on which it has locks.
-func (t *SessionTable) releaseLocks(ctx context.Context, sessionID uint64, inodes []uint64) error {
+// Without releasesClaims, it skips and returns those on which it has the claim.
+func (t *SessionTable) releaseLocks(ctx context.Context, sessionID uint64, inodes []uint64, releasesClaims bool) (skippedInodes []uint64, _ error) {
 	var workers errgroup.Group
 	workers.SetLimit(kvclient.MaxBatchLength)
 	for batch := range slices.Chunk(inodes, kvclient.MaxBatchLength) {
@@ -111,15 +138,17 @@ func (t *SessionTable) releaseLocks(ctx context.Context, sessionID uint64, inode
 		}
 		results, err := t.transactor.kv.Read(ctx, reads...)
 		if err != nil {
-			return cmp.Or(workers.Wait(), err)
+			return nil, cmp.Or(workers.Wait(), err)
 		}
 		for index, result := range results {
 			// The release of the pin reports a damaged table.
 			table, _ := locktable.Decode(result.Value.GetData())
-			if slices.ContainsFunc(table, func(lock locktable.Lock) bool { return lock.Owner.SessionID == sessionID }) {
+			if !releasesClaims && table.HasClaim(sessionID) {
+				skippedInodes = append(skippedInodes, batch[index])
+			} else if slices.ContainsFunc(table, func(lock locktable.Lock) bool { return lock.Owner.SessionID == sessionID }) {
 				workers.Go(func() error { return t.transactor.removePin(ctx, sessionID, batch[index]) })
 			}
 		}
 	}
-	return workers.Wait()
+	return skippedInodes, workers.Wait()
 }

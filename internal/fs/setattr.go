@@ -38,7 +38,11 @@ type AttributeChanges struct {
 // chown(2), truncate(2) and utimensat(2).
 func (f *FileSystem) SetAttributes(ctx context.Context, credentials Credentials, inode uint64, changes AttributeChanges) (*Attributes, error) {
 	if changes.Size != nil && changes.File != nil {
-		if err := changes.File.checkWritable(); err != nil {
+		err := changes.File.checkWritable()
+		if err == nil {
+			changes.File, err = changes.File.fenceByOpener(ctx)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

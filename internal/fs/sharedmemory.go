@@ -23,12 +23,16 @@ import (
 // minLMDBLockFileSize is the size of LMDB's lock file with one reader slot.
 const minLMDBLockFileSize = 192
 
-// sharedMemoryState is the part of openInode that orders its attachments and page reads.
+// sharedMemoryState is the part of openInode that orders its attachments, page reads and changes.
 type sharedMemoryState struct {
 	// pageCache is nil before the first page read.
 	pageCache Cache
 	// mappingID is 0 before the first attempt of an attachment, and then its Lock.MappingID.
 	mappingID uint64
+	// readWriteOpeners has an element for each File with O_RDWR and an opener. See process_fence.go.
+	readWriteOpeners []*opener
+	// dependentSessionID is 0, or the session whose pin has schema.PinIndexFieldIsDependent.
+	dependentSessionID uint64
 }
 
 // admitMappingUser returns table with the claim that lock needs, or ENOLCK. request has no conflict in table.

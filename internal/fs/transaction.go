@@ -124,9 +124,13 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	if err := t.file.checkOpen(); err != nil {
 		return err
 	}
+	fencedFile, err := t.file.fenceByOpener(ctx)
+	if err != nil {
+		return err
+	}
 	// A new file keeps the set-user-ID and set-group-ID bits that its creator chose.
 	clearsPrivilegeBits := t.clearsPrivilegeBits && t.destination == nil
-	operations := t.file.buildWriteOperations(clearsPrivilegeBits)
+	operations := fencedFile.buildWriteOperations(clearsPrivilegeBits)
 	if clearsPrivilegeBits {
 		removal, err := t.file.buildSetGroupIDRemoval(ctx, t.credentials)
 		if err != nil {
@@ -136,7 +140,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	}
 	result, err := t.content.Commit(ctx, operations...)
 	if err == nil && result == nil {
-		err = t.file.checkFence(ctx)
+		err = fencedFile.checkFence(ctx)
 	}
 	if err != nil || t.destination == nil {
 		return convertFenceError(err, 0)

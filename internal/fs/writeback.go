@@ -39,10 +39,13 @@ type changedBytes struct {
 // It never changes another byte or the size, so the writeback of a mapped page undoes no other
 // client's write or truncation. It is durable, but not atomic.
 //
-// The bytes can be those of any user of this client, so it fails while any that could have stored them has lost a lock on the inode.
+// The bytes can be those of any user of this client, so it fails while any that could have stored them has lost a lock that fences the inode.
 // Concurrent calls on the inode can share a commit, so their contexts must have the same PendingChange.
 func (file *File) WriteChanges(ctx context.Context, credentials Credentials, data, base []byte, offset int64) error {
-	file = file.fenceByHolders(lockHolder.mayGuardStores)
+	file, err := file.fenceByHolders(lockHolder.mayGuardStores).fenceByOpeners(ctx, func(*opener) bool { return true })
+	if err != nil {
+		return err
+	}
 	return file.writeRuns(ctx, credentials, &changedBytes{data: data, offset: offset, runs: findChangedRuns(data, base)})
 }
 

@@ -12,9 +12,37 @@ page reads of every process, because any of them could cache the page for the fo
 
 **Cost.** LMDB gets `SIGBUS` after its mount has lost its session, even if no other mount has opened the database. SQLite locks again, and gets `EIO` there.
 
-**What remains.** A write transaction that has begun before the mount drops the pages can still commit, over another mount's
-commits. Only a fence on every file of the process would prevent that. It was not built: each of its writes would have to
-commit on condition of another inode's pin, and the loss of any such lock would fail a job's unrelated output. It is in the failure model,
-because every acknowledged write is still applied in order. It was reasoned, and not reproduced.
-
 **Tests.** `TestLostSharedLockFailsFaultsOfItsSharedMemory`, `TestLostAttachmentDropsAndRefusesPagesUntilItsFileIsClosed`.
+
+## A transaction that had already begun
+
+That fix left a transaction in progress, which was taken for a limit of LMDB. Both parts of that judgement were wrong. In a reproduction, a
+process began a transaction, its mount was cut off for 20 s, another mount committed, and the first process then committed.
+
+| Program | Before | After |
+|---|---|---|
+| LMDB | The other mount's commit was lost, and then `SIGBUS` | It survives, and `SIGBUS` |
+| LMDB with `MDB_WRITEMAP` | The same | The same |
+| SQLite's WAL mode | The other mount's commit was lost, and **both commits succeeded** | It survives, and "disk I/O error" |
+
+**Fix** (`internal/fs/process_fence.go`). A record lock on shared memory fences every inode that its process has open with `O_RDWR`. The first
+change of such an inode pins it, and marks the pin as dependent in the session's index. Each change then requires that pin. The removal of a
+session deletes the dependent pins before it releases the locks of an inode with a claim.
+
+**Cost.** Up to three commits and a read at the first change of each such inode after its open. Each `O_RDWR` open finds its process, with one
+`tgkill` or a read of `/proc`. A dead mount's claims stay while the range of one of its dependent pins is unavailable. A job that loses such a
+lock also gets `EIO` for its unrelated `O_RDWR` files, until it closes the database.
+
+These were rejected by reasoning, and not built.
+
+| Option | Why not |
+|---|---|
+| A condition on the pin of the lock file | It needs no order of removal, but each write becomes a transaction on two groups, without a delegation. |
+| Release the claim after all other pins | It needs no mark, but thousands of pins or any unavailable range would delay it (K33). |
+| Check the session on the client | A write can be in flight, or its mount paused, for longer than any timeout. |
+| Fence every file of the process | The job could not write its error message. `O_WRONLY` files and those opened after the loss are therefore exempt. |
+| Fence only the mapped files | SQLite does not map its log. |
+
+**What remains.** A lock on a file that is not used as shared memory fences only that file. Nothing shows what else it protects.
+
+**Tests.** Those of `internal/fs/process_fence_test.go`, and `TestLostLockOfSharedMemoryFailsWritesToTheDatabase`.

@@ -28,6 +28,11 @@ func (t Table) SharesLockWithOtherMapping(request Lock, mappingID uint64) bool {
 	})
 }
 
+// HasClaim reports whether a mapping of sessionID has the claim.
+func (t Table) HasClaim(sessionID uint64) bool {
+	return slices.ContainsFunc(t, func(held Lock) bool { return held.isClaim() && held.Owner.SessionID == sessionID })
+}
+
 func (l Lock) isClaim() bool { return l.Type == mappingClaim }
 
 // RemoveUnusedClaim returns the table without a claim whose session has no record lock.

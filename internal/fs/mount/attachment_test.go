@@ -170,11 +170,9 @@ func endLockSession(ctx context.Context, store *kvclient.Client, inode uint64) e
 	return getError(store.CommitIdempotent(ctx, kvclient.Delete(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID))))
 }
 
-// LMDB commits to another file and makes no further lock call, so only its mapping can stop it.
-// The faults are made by another process: a failed one is repeated under the mmap_lock, which the mount can need.
-func TestLostSharedLockFailsFaultsOfItsSharedMemory(t *testing.T) {
-	requireWritableMappings(t)
-	endSession := func(ctx context.Context, cluster *testcluster.Cluster, _ []string) {
+// newSessionFault returns a fault that waits for the file /attached, and ends the session of its first lock.
+func newSessionFault(t *testing.T) faultFunction {
+	return func(ctx context.Context, cluster *testcluster.Cluster, _ []string) {
 		client := cluster.StartClient()
 		fileSystem := openFileSystemOn(t, client)
 		for clock.Sleep(ctx, 10*time.Millisecond) {
@@ -184,7 +182,13 @@ func TestLostSharedLockFailsFaultsOfItsSharedMemory(t *testing.T) {
 			}
 		}
 	}
-	runOnMountsWithFaults(t, mount.Start, endSession, func(mounts mountPair) {
+}
+
+// LMDB commits to another file and makes no further lock call, so only its mapping can stop it.
+// The faults are made by another process: a failed one is repeated under the mmap_lock, which the mount can need.
+func TestLostSharedLockFailsFaultsOfItsSharedMemory(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMountsWithFaults(t, mount.Start, newSessionFault(t), func(mounts mountPair) {
 		path := mounts[0] + "/file"
 		writeFile(t, path, make([]byte, 8192))
 		descriptor := openFile(t, path, unix.O_RDWR)
@@ -197,5 +201,25 @@ func TestLostSharedLockFailsFaultsOfItsSharedMemory(t *testing.T) {
 		output := openFile(t, t.TempDir()+"/output", unix.O_WRONLY|unix.O_CREAT)
 		waitUntil(t, "a fault fails", func() bool { return errors.Is(getError(unix.Pwrite(output, mapping, 0)), unix.EFAULT) })
 		require.ErrorIs(t, loadFromNewMapping(t, openFile(t, path, unix.O_RDONLY), unix.PROT_READ), unix.EFAULT)
+	})
+}
+
+// A transaction that has begun needs neither a fault nor a lock call to commit.
+func TestLostLockOfSharedMemoryFailsWritesToTheDatabase(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMountsWithFaults(t, mount.Start, newSessionFault(t), func(mounts mountPair) {
+		database := openFile(t, mounts[0]+"/data", unix.O_RDWR|unix.O_CREAT)
+		output := openFile(t, mounts[0]+"/output", unix.O_WRONLY|unix.O_CREAT)
+		writeFile(t, mounts[0]+"/lock", make([]byte, 8192))
+		descriptor, mapping := mapForWriting(t, mounts[0]+"/lock", 1)
+		mapping[0] = 1
+		require.NoError(t, setRecordLock(descriptor, unix.F_SETLK, unix.F_WRLCK, 0, 1))
+		writeAt(t, database, []byte("old"), 0)
+
+		require.NoError(t, unix.Link(mounts[0]+"/lock", mounts[0]+"/attached"))
+		waitUntil(t, "a write fails", func() bool { return errors.Is(getError(unix.Pwrite(database, []byte("old"), 0)), unix.EIO) })
+		require.ErrorIs(t, unix.Ftruncate(database, 0), unix.EIO)
+		requireContent(t, mounts[1]+"/data", []byte("old"))
+		writeAt(t, output, []byte("error"), 0)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/mapping"
 	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
 )
@@ -53,6 +54,7 @@ func (s *server) needsBufferedReads(threadID, flags uint32) bool {
 func (s *server) addFile(ctx context.Context, threadID uint32, out *fuse.OpenOut, handle *fileHandle, version fs.ContentVersion, prepareCache func() error) error {
 	<-s.gateStarted // A file that is opened earlier never asks the gate.
 	target, cache := handle.node, s.getCache(handle.node)
+	handle.file.SetOpener(func() uint32 { return caller.FindProcessID(threadID) })
 	handle.transfers = transfer.NewFile(handle.file, &target.sizes)
 	if err := s.openMappingHandle(ctx, threadID, handle, version); err != nil {
 		return err

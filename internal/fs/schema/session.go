@@ -85,6 +85,9 @@ func PinIndexPrefix(sessionID uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{'i'}, sessionID)
 }
 
+// PinIndexFieldIsDependent is 1 if the pin fences changes that are made under a lock on another inode.
+const PinIndexFieldIsDependent = 0
+
 // PinIndexKey returns the key that exists while sessionID has a pin on inode.
 func PinIndexKey(sessionID, inode uint64) []byte {
 	return binary.BigEndian.AppendUint64(PinIndexPrefix(sessionID), inode)

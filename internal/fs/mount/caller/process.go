@@ -11,6 +11,10 @@ import (
 
 // FindProcessID returns the process of threadID, or 0 if that is unknown.
 func FindProcessID(threadID uint32) uint32 {
+	// Signal 0 is not sent. It finds the thread only if that leads its process, and is cheaper than /proc.
+	if unix.Tgkill(int(threadID), int(threadID), 0) == nil {
+		return threadID
+	}
 	content, err := readFile(threadFile{threadID, "status"})
 	if err != nil {
 		return 0
