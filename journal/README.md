@@ -96,6 +96,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [payload-model](design/payload-model.md) | Model check of payload writes and moves |  |
 | [payload-store](design/payload-store.md) | The payload store |  |
 | [payload-sync-groups](design/payload-sync-groups.md) | One sync for the pieces of a write |  |
+| [pinned-read-buffers](design/pinned-read-buffers.md) | An error for a read whose buffer an expiry has dropped (N16) |  |
 | [pins-at-scale](design/pins-at-scale.md) | Pins take no distributed transaction |  |
 | [placement-planner](design/placement-planner.md) | One stateless coordinator plans with a pure function |  |
 | [planted-bugs](design/planted-bugs.md) | Planted bugs show what the simulation can find |  |

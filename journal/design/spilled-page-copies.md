@@ -22,4 +22,4 @@ These were rejected by reading Linux 6.12, and not built:
 - The pin sends no request (`fuse_page_mkwrite`). Its page is written back like any dirty one, and equal bytes also result from a store of the old value.
 - The end of the read calls `set_page_dirty_lock` on a page without a file, which sends none either.
 - The mount could keep its own references to the dropped pages and compare them later. It would not know for how long, and the program would already have read the old bytes.
-- So the only complete report is an error for every file that had a dirty page before an outage. That would fail the `msync` of all the programs whose stores survive, for the sake of a rare use.
+- So the only complete report is an error for every file that had a dirty page before an outage. That would fail the `msync` of all the programs whose stores survive, for the sake of a rare use. [A narrower report](pinned-read-buffers.md) was built later.

@@ -17,7 +17,9 @@ const (
 	// maxEntryCount is the default of fs.aio-max-nr, and also covers the largest ring.
 	maxEntryCount = 65536
 
+	aioRead        = 0
 	aioWrite       = 1
+	aioReadVector  = 7
 	aioWriteVector = 8
 
 	ringReadVector       = 1
@@ -47,7 +49,7 @@ type submission struct {
 	flags              uint32
 }
 
-// listSubmissions returns the writes of blockedCall if that is io_submit, and otherwise the entries of the thread's rings.
+// listSubmissions returns those of blockedCall if that is io_submit, and otherwise the entries of the thread's rings.
 func listSubmissions(threadID uint32, blockedCall systemCall) ([]submission, error) {
 	if blockedCall.number == unix.SYS_IO_SUBMIT {
 		return listAIOSubmissions(threadID, blockedCall)
@@ -68,11 +70,12 @@ func listAIOSubmissions(threadID uint32, call systemCall) (submissions []submiss
 		} else if err != nil {
 			return nil, err
 		}
-		if opcode := order.Uint16(entry[16:]); opcode == aioWrite || opcode == aioWriteVector {
+		switch opcode := order.Uint16(entry[16:]); opcode {
+		case aioRead, aioWrite, aioReadVector, aioWriteVector:
 			submissions = append(submissions, submission{
 				flags: order.Uint32(entry[12:]), descriptor: int32(order.Uint32(entry[20:])),
 				address: order.Uint64(entry[24:]), length: order.Uint64(entry[32:]), offset: int64(order.Uint64(entry[40:])),
-				isWrite: true, isVector: opcode == aioWriteVector, isCompat: call.isCompat,
+				isWrite: opcode == aioWrite || opcode == aioWriteVector, isVector: opcode == aioReadVector || opcode == aioWriteVector, isCompat: call.isCompat,
 			})
 		}
 	}

@@ -55,6 +55,7 @@ func (f *mappedFile) Expire() {
 		f.coverSize(unboundedSize)
 		return
 	}
+	defer f.beginPinCheck()()
 	// A lowering can be waiting for a writeback.
 	defer holdCount(&f.server.dropCount)()
 	defer holdCount(&f.runningExpiryCount)()
