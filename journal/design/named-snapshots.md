@@ -33,6 +33,19 @@ Without the pause, `TestSnapshotFollowsRealTimeOrderDespiteClockOffsets` fails.
 
 In virtual time, with 10,000 metadata ranges on 12 nodes, a round trip of 1.1 ms and one writer, three creations took 115 to 125 ms, 72 to 84 calls and two entries per range. The longest commit took 11 ms. Virtual time charges nothing for processors or syncs, so these are the protocol's floor, and no measurement of real machines.
 
+## 10,000 ranges in real time
+
+Three node processes, two mounts and the load shared **three cores** of a machine with a load average of 100 to 240. A patched `Layout.MetadataRangeCount` formed the ranges, which were empty. Both targets were missed there.
+
+| Measurement | Result | Target |
+|---|---|---|
+| Creation beside a handoff of 4 × 128 KiB, which ended during the third | 5.3, 6.5 and 7.4 s | 3 s |
+| The longest stall of that handoff | 1.75 s, against 0.31 s without snapshots. No call failed. | 0.5 s more |
+| Creation without load | 4.7, 4.4 and 5.9 s | |
+| CPU time of all nodes during each of those | 13.5, 12.9 and 17.2 s. Idle, they used 1.1 cores. | |
+
+The processors are the bottleneck. A creation is two Raft entries on each of 30,000 replicas, at about 0.15 ms of CPU time each. In one node's profile, the rounds of the replicas took 49%, of which memtable inserts were 12 points and sending messages 10. The placement planner and the sweeps took 9% and 8%. By extrapolation, the 9 s of added CPU time need five free cores in the whole cluster to fit in 3 s. Nothing was tried to lower it.
+
 ## Traps that the design did not list
 
 - `node recover` writes a salvaged chunk key again, with a timestamp above its commit. The collector would have freed it under a snapshot. A key without a request ID now counts as older than every snapshot.
@@ -40,4 +53,4 @@ In virtual time, with 10,000 metadata ranges on 12 nodes, a round trip of 1.1 ms
 
 ## Planted bugs
 
-The simulation found six within four of its snapshot seeds. A seventh, a grant between acquisition and persistence, escaped 60 of them: the window lasts milliseconds. `TestNoDelegationIsGrantedBetweenAcquisitionAndPersistence` covers it instead.
+The simulation found six within four of its snapshot seeds. A seventh, a grant between acquisition and persistence, escaped 60 of them: the window lasts milliseconds. A history shows it only if the barrier also falls between a record and its checkpoint. The simulation now checks the invariant itself in the state of each replica (`checkSnapshotHolds`), and finds that bug in its third seed.

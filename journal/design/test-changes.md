@@ -379,7 +379,7 @@ A reviewer who wrote none of these changes compared each with its former version
 | `TestSnapshotIncludesAllOrNoneOfAMultiEntryTransactionDuringASplit` has one offset instead of six | **Weaker** than its first form, which took five minutes with `-race`. It also only creates its keys, where that form overwrote them. |
 | `TestSnapshotIncludesDelegatedWritesAndDoesNotDelayTheNextGrant` allowed 100 writes in 3 rounds | **Was weaker, and hid the client's backoff; restored** to 20 in 4 with the fix (edf1827). |
 | `TestCompletionDelaysNoHandlerAndNoEarlierResponse` replaces `TestLargeAttachmentDoesNotWaitForTheRunningBatch` | As strict. No call waits for an earlier batch's sync to be handled, whatever its size. |
-| `snapshot-early-grant.patch` was deleted | The simulation never found it. Only `TestNoDelegationIsGrantedBetweenAcquisitionAndPersistence` covers S2. |
+| `snapshot-early-grant.patch` was deleted | The simulation never found it. Only `TestNoDelegationIsGrantedBetweenAcquisitionAndPersistence` covered S2. The patch has since returned, with a check that finds it. |
 | The three restorations after the ninth review | Checked now, and as strict as they say. |
 | The tests of markers, of the content cache, of pending payloads and of `mvcc` | Only signatures changed. |
 
