@@ -41,3 +41,19 @@ There were 39 faults: 29 during the staging and the first commits, none for the 
 ## The second question
 
 The first run had no fault during most commits, and its `fsck` saw no file. Credits, the failure detector and the placement of stripes have changed since. Are the 300 writes still free of errors with faults from the first byte to the last commit, and is `fsck` clean with the files in place? The same 145 machines are the smallest cluster that holds the data.
+
+## The second answer
+
+Yes, in one run at f47d000, which cost 107 core-hours. A node was killed or paused for 8 s about every 20 s, from the start to beyond the end of the run.
+
+| | f47d000 |
+|---|---|
+| Errors and mismatches | 0 |
+| Files | 219 acknowledged and whole, 81 killed and absent |
+| Staging | 213 s; about 5.5 GB/s in the first two minutes |
+| Longest commit | 7.2 s |
+| Abandoned bytes | 219 GB; the final excess was 0.8 GB |
+| The worst chunk, in 19 samples | Survived at least one more failure |
+| `fsck --metadata-only`, with the files in place | No problem, and none of 209,583 chunks lacked a fragment |
+
+The benchmark verified every byte. The `fsck` that reads them again was ended after 20 s: at its 344 MB/s, it would have held the machines for 42 minutes.

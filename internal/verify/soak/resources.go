@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	// maxDiskBytes ends a run that would otherwise fill the disk.
 	maxDiskBytes = 10_000_000_000
 
-	// minMemoryRunDuration is the shortest run in which the caches fill before memory is measured.
+	// minMemoryRunDuration is the shortest run in which the caches of fixed size fill before memory is measured.
 	minMemoryRunDuration = 10 * time.Minute
 	// Memory is flat if it grows by no more than this fraction plus this constant.
 	memoryGrowthFraction = 0.2
@@ -50,7 +52,7 @@ func (r *run) monitorResources() {
 		attributes := []any{"at", r.getTime(), "calls", r.report.GetCount("calls"), "disk_mib", diskBytes / mebibyte}
 		for _, name := range measuredMembers {
 			// A member that is restarting has no sample.
-			if residentBytes, err := r.cluster.measureResidentBytes(name); err == nil {
+			if residentBytes, err := r.cluster.measureBytesOutsideReadCache(name); err == nil {
 				attributes = append(attributes, name+"_mib", residentBytes/mebibyte)
 				if r.isMeasuringMemory() {
 					samples[name] = append(samples[name], residentBytes)
@@ -77,7 +79,7 @@ func checkMemory(samples []int64) (early, late int64, err error) {
 	count := max(1, len(samples)/3)
 	early, late = getMedian(samples[:count]), getMedian(samples[len(samples)-count:])
 	if float64(late-early) > memoryGrowthFraction*float64(early)+memoryGrowthBytes {
-		err = fmt.Errorf("resident memory grew from %d MiB to %d MiB", early/mebibyte, late/mebibyte)
+		err = fmt.Errorf("resident memory outside the read cache grew from %d MiB to %d MiB", early/mebibyte, late/mebibyte)
 	}
 	return early, late, err
 }
@@ -115,6 +117,21 @@ func (c *cluster) measureDiskBytes() (totalBytes int64) {
 		return nil
 	})
 	return totalBytes
+}
+
+// measureBytesOutsideReadCache omits the read cache, which grows into the machine's available memory by design.
+// A segment that the cache has evicted but not freed still counts, and so does the cache's index.
+func (c *cluster) measureBytesOutsideReadCache(memberName string) (int64, error) {
+	exposition, err := c.ScrapeMetrics(memberName)
+	if err != nil {
+		return 0, err
+	}
+	cacheBytes, err := clusterdriver.FindSeriesValue(exposition, "nereid_read_cache_bytes")
+	if err != nil {
+		return 0, err
+	}
+	residentBytes, err := c.measureResidentBytes(memberName)
+	return residentBytes - int64(cacheBytes), err
 }
 
 func (c *cluster) measureResidentBytes(memberName string) (int64, error) {
