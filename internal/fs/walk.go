@@ -163,6 +163,9 @@ func (w *pathWalk) readSteps(ctx context.Context) (steps []pathStep, err error) 
 		if planned.readsStat {
 			t.cache.subdirectories.recordEntry(planned.inode, planned.name, entry, stat)
 		}
+		if planned.readsEntry && planned.cached.next == nil && decodeEntry(planned.name, entry).isDirectory() {
+			t.kv.ProxyPrefix(planned.inode, schema.EntryKey(planned.name))
+		}
 		if !planned.readsEntry {
 			if entry = planned.cached.next; stat.GetTimestamp() != planned.cachedVersion {
 				break

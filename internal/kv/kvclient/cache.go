@@ -50,14 +50,16 @@ type leaseCache struct {
 	// recent has copies of some entries. Its changes need the mutex.
 	recent recentLeases
 
-	proxiedKeys     map[cacheKey]*proxiedKey
+	proxiedKeys map[cacheKey]*proxiedKey
+	// proxiedPrefixes holds the time until which all keys with a prefix are read through the proxy.
+	proxiedPrefixes map[cacheKey]clock.Instant
 	renewalScanTime clock.Instant
 }
 
 func newLeaseCache() *leaseCache {
 	return &leaseCache{
 		entries: map[cacheKey]*cacheEntry{}, writeCounts: map[cacheKey]int{}, filters: map[cacheKey]*keyFilter{}, expiredWindows: newExpiredWindows(),
-		proxiedKeys: map[cacheKey]*proxiedKey{},
+		proxiedKeys: map[cacheKey]*proxiedKey{}, proxiedPrefixes: map[cacheKey]clock.Instant{},
 	}
 }
 

@@ -36,6 +36,8 @@ type proxiedKey struct {
 	// isLeased is false if the proxy's last required result had no lease.
 	isLeased  bool
 	missCount int
+	// usesPrefixLease marks a key that only leaseCache.proxiedPrefixes selects.
+	usesPrefixLease bool
 	// pending is closed when the last request for the key has ended. It may be nil.
 	pending chan struct{}
 }
@@ -50,6 +52,7 @@ type proxyRequest struct {
 }
 
 func (r *proxyRequest) addRead(read *wire.Read, entry *cacheEntry, key *proxiedKey) {
+	read.UsesPrefixLease = key.usesPrefixLease
 	r.reads, r.entries, r.keys = append(r.reads, read), append(r.entries, entry), append(r.keys, key)
 }
 
@@ -91,6 +94,19 @@ func (c *leaseCache) addProxiedKey(read *wire.Read, result *wire.ReadResult, now
 	}
 }
 
+// ProxyPrefix makes the client also read the other keys with the prefix of key through its lease proxy, if it does so with key.
+// That suits the entries of subdirectories, for which a wire.Reference saves no request. A read of an absent key ends it.
+func (c *Client) ProxyPrefix(group uint64, key []byte) {
+	if c.cache == nil {
+		return
+	}
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	if prefix, hasPrefix := getPrefix(group, key); hasPrefix && c.cache.proxiedKeys[cacheKey{group, string(key)}] != nil {
+		c.cache.proxiedPrefixes[prefix] = clock.Now().Add(minHotDuration)
+	}
+}
+
 // recordUse needs the mutex. recentLeases does not call it, but lacks each lease until its first use.
 func (c *leaseCache) recordUse(group uint64, key []byte, now clock.Instant) {
 	if proxied := c.proxiedKeys[cacheKey{group, string(key)}]; proxied != nil {
@@ -99,6 +115,7 @@ func (c *leaseCache) recordUse(group uint64, key []byte, now clock.Instant) {
 }
 
 func (c *leaseCache) purgeProxiedKeys(now clock.Instant) {
+	maps.DeleteFunc(c.proxiedPrefixes, func(_ cacheKey, expiry clock.Instant) bool { return expiry.Before(now) })
 	maps.DeleteFunc(c.proxiedKeys, func(_ cacheKey, key *proxiedKey) bool {
 		if key.isHot {
 			return key.expiry.Before(now)
@@ -121,7 +138,8 @@ func (c *leaseCache) planProxyRequest(batch *readBatch, indexes []int) (request 
 		groupIndexes := indexes[:countGroupReads(batch.reads, indexes)]
 		indexes = indexes[len(groupIndexes):]
 		isHeld := batch.held[batch.reads[groupIndexes[0]].Group].delegation != nil
-		if isHeld || len(request.reads)+len(groupIndexes) > wire.MaxProxiedReadCount || slices.ContainsFunc(groupIndexes, needsLeader) {
+		isTooLong := len(groupIndexes) > maxProxiedGroupLength || len(request.reads)+len(groupIndexes) > wire.MaxProxiedReadCount
+		if isHeld || isTooLong || slices.ContainsFunc(groupIndexes, needsLeader) {
 			directIndexes = append(directIndexes, groupIndexes...)
 			continue
 		}
@@ -144,6 +162,9 @@ func (c *leaseCache) planProxyRequest(batch *readBatch, indexes []int) (request 
 func (c *leaseCache) findProxiedKey(read *wire.Read, entry *cacheEntry) *proxiedKey {
 	key := cacheKey{read.Group, string(read.Key)}
 	proxied := c.proxiedKeys[key]
+	if prefix, hasPrefix := getPrefix(read.Group, read.Key); proxied == nil && hasPrefix && !c.proxiedPrefixes[prefix].IsZero() {
+		proxied = &proxiedKey{usesPrefixLease: true}
+	}
 	if entry == nil || proxied == nil {
 		return nil
 	}
@@ -196,6 +217,11 @@ func (c *leaseCache) endProxyRequest(request *proxyRequest, results []*wire.Read
 		}
 		if position < min(len(results), len(request.indexes)) {
 			key.isLeased = results[position].LeaseNanoseconds > 0
+			// A filter answers further absent keys without a request, and only the leader provides one.
+			if read := request.reads[position]; key.usesPrefixLease && results[position].Value == nil {
+				prefix, _ := getPrefix(read.Group, read.Key)
+				delete(c.proxiedPrefixes, prefix)
+			}
 		}
 	}
 	close(request.finished)

@@ -28,7 +28,8 @@ func validateProxyHop(request *wire.ReadRequest) error {
 		return fmt.Errorf("the request has %d reads, of which %d are optional, and the limit is %d", len(request.Reads), request.OptionalReadCount, wire.MaxProxiedReadCount)
 	}
 	for index, read := range request.Reads {
-		if read.Selection != nil || !isLeasable(read.Group) || len(read.Key) > maxLeasedKeyLength {
+		isPrefix := !isToProxy && read.GetKeyHashScan() != nil && read.GetKeyHashScan().KeyLimit == 0
+		if read.Selection != nil && !isPrefix || !isLeasable(read.Group) || len(read.Key) > maxLeasedKeyLength {
 			return fmt.Errorf("read %d: a lease proxy serves only single keys of metadata groups, with at most %d bytes", index, maxLeasedKeyLength)
 		}
 	}

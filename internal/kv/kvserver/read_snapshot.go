@@ -108,6 +108,9 @@ func (r *rangeServer) tryReadSnapshot(ctx context.Context, request readSnapshotR
 func (r *rangeServer) hasCachedResults(reads []*wire.Read) bool {
 	const maxReadCount = 32
 	needsEngine := func(read *wire.Read) bool {
+		if scan := read.GetKeyHashScan(); scan != nil {
+			return scan.KeyLimit > 0
+		}
 		registrationKey := read.GetSubscribe().GetRegistrationKey()
 		return read.Selection != nil && read.GetSubscribe() == nil || !r.GetCache().HasValue(read.Group, read.Key) ||
 			len(registrationKey) > 0 && !r.GetCache().HasValue(read.Group, registrationKey)

@@ -83,7 +83,7 @@ func (p *Proxy) addActiveKeys(queue *rangeQueue, current *fetch) {
 	}
 	queue.scanTime = now
 	for key := range queue.keys {
-		if e := p.entries[key]; e != nil && e.useCount > 1 && now-e.useTime <= idleTimeout && len(current.results) < wire.MaxReadCount {
+		if e := p.entries[key]; !e.isIdle(now) && e.useCount > 1 && len(current.results) < wire.MaxReadCount {
 			current.results[key] = nil
 		}
 	}
@@ -92,9 +92,12 @@ func (p *Proxy) addActiveKeys(queue *rangeQueue, current *fetch) {
 // sendFetch needs the mutex, and releases it during the request.
 func (p *Proxy) sendFetch(current *fetch) {
 	keys := slices.SortedFunc(maps.Keys(current.results), func(a, b readlease.Key) int { return cmp.Compare(a.Group, b.Group) })
-	reads, entries, sendTime := make([]*wire.Read, len(keys)), make([]*entry, len(keys)), p.clock.ReadMonotonic()
+	reads, entries, sendTime := make([]*wire.Read, len(keys)), make(map[readlease.Key]*entry, len(keys)), p.clock.ReadMonotonic()
 	for index, key := range keys {
-		reads[index], entries[index] = kvclient.ReadKey(key.Group, []byte(key.Key)), p.getEntry(key, sendTime)
+		reads[index], entries[key] = kvclient.ReadKey(key.Group, []byte(key.Key)), p.getEntry(key, sendTime)
+		if key.IsPrefix {
+			reads[index].Selection = &wire.Read_KeyHashScan{KeyHashScan: &wire.KeyHashScan{}}
+		}
 	}
 	p.fetchCount.Add(1)
 	p.mutex.Unlock()
@@ -102,8 +105,20 @@ func (p *Proxy) sendFetch(current *fetch) {
 	results, err := p.upstream.LeaseKeys(ctx, reads)
 	cancel()
 	p.mutex.Lock()
-	current.err = err
-	for index, result := range results {
-		current.results[keys[index]], entries[index].result, entries[index].fetchTime = result, result, sendTime
+	if current.err = err; err != nil {
+		return
 	}
+	now := p.clock.ReadMonotonic()
+	for index, key := range keys {
+		e := entries[key]
+		if e.getOwnDuration(now) <= 0 {
+			e.gapCount++
+		}
+		if current.results[key] = results[index]; p.entries[key] == e {
+			e.result, e.fetchTime = results[index], sendTime
+		} else {
+			delete(entries, key)
+		}
+	}
+	linkPrefixes(entries)
 }

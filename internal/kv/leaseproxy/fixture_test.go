@@ -33,7 +33,8 @@ func runFixture(t *testing.T, nodeCount, hotHolderCount int, test func(*testing.
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{
-			NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) { config.HotHolderCount = hotHolderCount },
+			NodeCount: nodeCount, MetadataRangeCount: max(2, nodeCount/2),
+			ConfigureNode: func(_ int, config *node.Config) { config.HotHolderCount = hotHolderCount },
 		})
 		cluster.Network.SetLatency(latency, 0)
 		test(t, fixture{cluster, t})

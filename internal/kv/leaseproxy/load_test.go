@@ -3,6 +3,7 @@ package leaseproxy_test
 import (
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,9 +21,10 @@ import (
 
 // These flags repeat the measurements of journal/design/lease-proxies.md.
 var (
-	clientCount    = flag.Int("clients", 60, "number of clients in the load tests")
-	nodeCount      = flag.Int("nodes", 4, "number of nodes in the load tests")
-	hotHolderCount = flag.Int("hot-holders", 8, "kvserver.Config.HotHolderCount in the load tests")
+	clientCount       = flag.Int("clients", 60, "number of clients in the load tests")
+	nodeCount         = flag.Int("nodes", 4, "number of nodes in the load tests")
+	subdirectoryCount = flag.Int("subdirectories", 0, "number of directories in which the paths of the load tests end")
+	hotHolderCount    = flag.Int("hot-holders", 8, "kvserver.Config.HotHolderCount in the load tests")
 )
 
 var superuser fs.Credentials
@@ -50,7 +52,7 @@ func (f fixture) measureBusiestNode() float64 {
 	return float64(slices.Max(counts)) / duration.Seconds() / float64(*clientCount)
 }
 
-// resolveRepeatedly looks up one name after another, as the kernel does, until ctx ends.
+// resolveRepeatedly looks up names and then a random subdirectory, one after another as the kernel does, until ctx ends.
 func (f fixture) resolveRepeatedly(ctx context.Context, fileSystem *fs.FileSystem, names []string) {
 	previous := make([]*fs.Attributes, len(names))
 	for clock.Sleep(ctx, rand.N(100*time.Millisecond)) {
@@ -61,6 +63,10 @@ func (f fixture) resolveRepeatedly(ctx context.Context, fileSystem *fs.FileSyste
 				return
 			}
 			parent, previous[index] = attributes.Inode, attributes
+		}
+		if *subdirectoryCount > 0 {
+			_, err := fileSystem.Lookup(f.t.Context(), superuser, parent, fmt.Sprint(rand.N(*subdirectoryCount)))
+			assert.NoError(f.t, err)
 		}
 	}
 }
@@ -73,6 +79,10 @@ func TestPathResolutionSpreadsOverNodes(t *testing.T) {
 			attributes, err := creator.MakeDirectory(t.Context(), superuser, parent, name, 0o777)
 			require.NoError(t, err)
 			parent = attributes.Inode
+		}
+		for index := range *subdirectoryCount {
+			_, err := creator.MakeDirectory(t.Context(), superuser, parent, fmt.Sprint(index), 0o777)
+			require.NoError(t, err)
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		var workers sync.WaitGroup

@@ -3,6 +3,7 @@ package leaseproxy
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,7 @@ import (
 
 const (
 	// maxEntryCount bounds the memory of a proxy. Further keys are omitted.
-	maxEntryCount = 8192
+	maxEntryCount = 32768
 	// minGrantDuration is the least rest of a lease that a request uses without waiting for a renewal.
 	minGrantDuration = 150 * time.Millisecond
 	// renewalInterval is the age of a lease from which a request starts its renewal.
@@ -44,15 +45,24 @@ type entry struct {
 	result             *wire.ReadResult
 	fetchTime, useTime time.Duration
 	useCount           int
+	prefixState
 }
 
 // getRemainingDuration returns a lower bound of the rest of the lease, on the leader's clock. e may be nil.
 func (e *entry) getRemainingDuration(now time.Duration) time.Duration {
+	return max(e.getOwnDuration(now), e.getCoveredDuration(now))
+}
+
+// getOwnDuration is getRemainingDuration without the lease on a prefix.
+func (e *entry) getOwnDuration(now time.Duration) time.Duration {
 	if e == nil {
 		return 0
 	}
 	return time.Duration(e.result.GetLeaseNanoseconds()) - time.Duration(float64(now-e.fetchTime)/wire.LeaseSafetyFactor)
 }
+
+// isIdle is true for a nil entry.
+func (e *entry) isIdle(now time.Duration) bool { return e == nil || now-e.useTime > idleTimeout }
 
 // New returns a proxy that enters its grants in table, whose times are those of source. It uses the connections of router.
 func New(source clock.Clock, table *readlease.Table, router *kvclient.Client) *Proxy {
@@ -65,20 +75,30 @@ func New(source clock.Clock, table *readlease.Table, router *kvclient.Client) *P
 func (p *Proxy) Close() { p.upstream.Close() }
 
 func getKey(read *wire.Read) readlease.Key {
-	return readlease.Key{Group: read.Group, Key: string(read.Key), IsProxied: true}
+	return readlease.Key{Group: read.Group, Key: string(read.Key), IsPrefix: read.GetKeyHashScan() != nil, IsProxied: true}
 }
 
 // forwardRecall implements kvclient.RecallFunc.
 func (p *Proxy) forwardRecall(ctx context.Context, reads []*wire.Read) error {
-	keys := make([]readlease.Key, len(reads))
+	var keys []readlease.Key
 	p.mutex.Lock()
-	for index, read := range reads {
-		keys[index] = getKey(read)
-		delete(p.entries, keys[index])
+	for _, read := range reads {
+		key := getKey(read)
+		keys = append(keys, key)
+		if e := p.entries[key]; e != nil {
+			keys = slices.AppendSeq(keys, maps.Keys(e.dependentExpiries))
+			p.removeEntry(key)
+		}
 	}
 	p.mutex.Unlock()
 	defer p.table.EndWrite(keys)
 	return p.table.BeginWrite(ctx, 0, keys)
+}
+
+// removeEntry needs the mutex.
+func (p *Proxy) removeEntry(key readlease.Key) {
+	p.entries[key].gapCount++
+	delete(p.entries, key)
 }
 
 // DropIdle frees the memory of the keys that no client reads any more.
@@ -86,9 +106,15 @@ func (p *Proxy) DropIdle() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.clock.ReadMonotonic()
-	maps.DeleteFunc(p.entries, func(_ readlease.Key, e *entry) bool { return now-e.useTime > idleTimeout })
+	for key, e := range p.entries {
+		maps.DeleteFunc(e.dependentExpiries, func(_ readlease.Key, expiry time.Duration) bool { return expiry <= now })
+		isKept := len(e.dependentExpiries) > 0 || e.getCoveredDuration(now) > 0 && len(p.entries) < maxEntryCount*3/4
+		if e.isIdle(now) && !isKept {
+			p.removeEntry(key)
+		}
+	}
 	maps.DeleteFunc(p.ranges, func(_ rangeBounds, queue *rangeQueue) bool {
-		maps.DeleteFunc(queue.keys, func(key readlease.Key, _ struct{}) bool { return p.entries[key] == nil })
+		maps.DeleteFunc(queue.keys, func(key readlease.Key, _ struct{}) bool { return p.entries[key].isIdle(now) })
 		return len(queue.keys) == 0 && !queue.isFetching
 	})
 }

@@ -12,6 +12,8 @@ import (
 // groupRead is the reads of a request that must share a snapshot.
 type groupRead struct {
 	keys []readlease.Key
+	// prefixes holds those of the keys with wire.Read.UsesPrefixLease.
+	prefixes []readlease.Key
 	// results is a part of the request's results.
 	results    []*wire.ReadResult
 	isOptional bool
@@ -65,6 +67,9 @@ func (p *Proxy) splitRequest(ctx context.Context, request *wire.ReadRequest, res
 		}
 		group := groups[len(groups)-1]
 		group.keys = append(group.keys, getKey(read))
+		if read.UsesPrefixLease && len(read.Key) > wire.HashedPrefixLength {
+			group.prefixes = append(group.prefixes, getPrefixKey(getKey(read)))
+		}
 	}
 	return groups, nil
 }
@@ -75,21 +80,25 @@ func (p *Proxy) beginReads(clientID uint64, groups []*groupRead) {
 	defer p.mutex.Unlock()
 	now := p.clock.ReadMonotonic()
 	for _, group := range groups {
-		isKnown := !slices.ContainsFunc(group.keys, func(key readlease.Key) bool { return p.entries[key] == nil })
+		keys := slices.Concat(group.keys, group.prefixes)
+		isKnown := !slices.ContainsFunc(keys, func(key readlease.Key) bool { return p.entries[key] == nil })
 		if !isKnown && len(p.entries) >= maxEntryCount {
 			continue
 		}
 		queue, needsRenewal := p.getQueue(group.bounds), false
-		for _, key := range group.keys {
+		for _, key := range keys {
 			e := p.getEntry(key, now)
+			if e.isIdle(now) {
+				e.useCount = 0
+			}
 			e.useTime, e.useCount, queue.keys[key] = now, e.useCount+1, struct{}{}
-			needsRenewal = needsRenewal || e.result == nil || now-e.fetchTime >= renewalInterval
+			needsRenewal = needsRenewal || e.result == nil || now-e.fetchTime >= renewalInterval && e.getCoveredDuration(now) < minGrantDuration
 		}
 		switch {
 		case !p.grantLeases(clientID, group, minGrantDuration) && !group.isOptional:
-			group.awaited = p.queueFetch(queue, group.keys)
+			group.awaited = p.queueFetch(queue, keys)
 		case needsRenewal && (!queue.isFetching || queue.next != nil):
-			p.queueFetch(queue, group.keys)
+			p.queueFetch(queue, keys)
 		}
 	}
 }
@@ -127,6 +136,9 @@ func (p *Proxy) grantLeases(clientID uint64, group *groupRead, minDuration time.
 		copyResult(group.results[index], e.result)
 		if duration := e.getRemainingDuration(now); p.table.Grant(clientID, key, now+duration) {
 			group.results[index].LeaseNanoseconds = int64(duration)
+			if e.getCoveredDuration(now) > e.getOwnDuration(now) {
+				e.recordDependentGrant(key, now+duration)
+			}
 		}
 	}
 	return true

@@ -4,7 +4,7 @@ const (
 	// MaxProxiedReadCount limits the reads of a request to a lease proxy.
 	MaxProxiedReadCount = 512
 	// MaxProxiedValueSize limits the encoded size of a value that a lease proxy keeps.
-	MaxProxiedValueSize = 8 << 10
+	MaxProxiedValueSize = 4 << 10
 	// LeaseSafetyFactor is the part of a lease that its holder uses. It allows for a grantor's clock that runs faster.
 	LeaseSafetyFactor = 0.9
 )

@@ -1035,10 +1035,12 @@ type Read struct {
 	//	*Read_KeyHashScan
 	//	*Read_Subscribe
 	//	*Read_NamedSnapshotScan
-	Selection     isRead_Selection `protobuf_oneof:"selection"`
-	Reference     *Reference       `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Selection isRead_Selection `protobuf_oneof:"selection"`
+	Reference *Reference       `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	// uses_prefix_lease tells a lease proxy that many keys with this prefix are read, and each only rarely.
+	UsesPrefixLease bool `protobuf:"varint,7,opt,name=uses_prefix_lease,json=usesPrefixLease,proto3" json:"uses_prefix_lease,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1142,6 +1144,13 @@ func (x *Read) GetReference() *Reference {
 		return x.Reference
 	}
 	return nil
+}
+
+func (x *Read) GetUsesPrefixLease() bool {
+	if x != nil {
+		return x.UsesPrefixLease
+	}
+	return false
 }
 
 type isRead_Selection interface {
@@ -2726,7 +2735,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x06DIRECT\x10\x00\x12\f\n" +
 	"\bTO_PROXY\x10\x01\x12\x0e\n" +
 	"\n" +
-	"FROM_PROXY\x10\x02\"\xa0\x03\n" +
+	"FROM_PROXY\x10\x02\"\xcc\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
@@ -2736,7 +2745,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScan\x126\n" +
 	"\tsubscribe\x18\x1e \x01(\v2\x16.nereid.wire.SubscribeH\x00R\tsubscribe\x12P\n" +
 	"\x13named_snapshot_scan\x18P \x01(\v2\x1e.nereid.wire.NamedSnapshotScanH\x00R\x11namedSnapshotScan\x124\n" +
-	"\treference\x18\x06 \x01(\v2\x16.nereid.wire.ReferenceR\treferenceB\v\n" +
+	"\treference\x18\x06 \x01(\v2\x16.nereid.wire.ReferenceR\treference\x12*\n" +
+	"\x11uses_prefix_lease\x18\a \x01(\bR\x0fusesPrefixLeaseB\v\n" +
 	"\tselection\"\x89\x01\n" +
 	"\tReference\x12\x1f\n" +
 	"\vgroup_field\x18\x01 \x01(\rR\n" +

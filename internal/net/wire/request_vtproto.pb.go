@@ -339,6 +339,7 @@ func (m *Read) CloneVT() *Read {
 	r := new(Read)
 	r.Group = m.Group
 	r.Reference = m.Reference.CloneVT()
+	r.UsesPrefixLease = m.UsesPrefixLease
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1754,6 +1755,16 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.UsesPrefixLease {
+		i--
+		if m.UsesPrefixLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Reference != nil {
 		size, err := m.Reference.MarshalToSizedBufferVT(dAtA[:i])
@@ -3588,6 +3599,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.Reference != nil {
 		l = m.Reference.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UsesPrefixLease {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6198,6 +6212,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesPrefixLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesPrefixLease = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subscribe", wireType)
