@@ -38,3 +38,9 @@ With 67 mounts on each worker, at bcf9fd4:
 | 1,980 mounts start together | All within 18 s. Each worker still had over 14 GiB of its 16 available. |
 | `bench reference-read --file-size 32MiB` | **1,317 reads gave `EIO`.** The others moved 0.30 GB/s for 77 s. |
 | `bench metadata --files 600000 --workers 134` | **3,000 calls/s**, with a p99 of 6.3 s and no error. The workers were saturated, the median node was 57% idle, and the busiest 2%. |
+
+## The third question
+
+Lease proxies were built against counts on one machine, which cannot load 2,000 mounts. With 80 million files on the same 90 machines, do they end the collapse, and what is the next limit? Do 2,010 mounts read one file without an error, and survive 30 minutes of `bench mixed` with failing nodes and a failed domain?
+
+The handoff has only single runs, and none of c351041. What are its ratios when the three systems alternate three times on the same machines?
