@@ -249,6 +249,7 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/cluster/placement, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/lifecycle, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/recovery, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/connection, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/node, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/monitor, desc: it is at a higher level }
@@ -256,7 +257,7 @@ linters:
             - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
         cluster-level-2:
-          files: ["**/internal/cluster/placement/**", "**/internal/cluster/lifecycle/**", "**/internal/cluster/connection/**", "**/internal/cluster/monitor/**", "!$test"]
+          files: ["**/internal/cluster/placement/**", "**/internal/cluster/lifecycle/**", "**/internal/cluster/recovery/**", "**/internal/cluster/connection/**", "**/internal/cluster/monitor/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/cluster/node, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/bootstrap, desc: it is at a higher level }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/cluster/recovery"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -45,7 +46,7 @@ of which every replica has lost rows.`,
 }
 
 func runNodeRecover(ctx context.Context, operator *lifecycle.Operator, options nodeRecoverOptions, names []string) error {
-	plan, err := operator.PlanRecovery(ctx, names)
+	plan, err := recovery.BuildPlan(ctx, operator, names)
 	if err != nil {
 		return err
 	}
@@ -63,14 +64,14 @@ func runNodeRecover(ctx context.Context, operator *lifecycle.Operator, options n
 		fmt.Println("Nothing was changed. If these nodes cannot be started with their data, repeat with --accept-data-loss.")
 		return nil
 	}
-	if err := operator.Recover(ctx, plan); err != nil {
+	if err := plan.Execute(ctx); err != nil {
 		return errors.Join(err, errors.New("the recovery is incomplete: repeat the command"))
 	}
 	fmt.Println("Recovered. Run 'nereid fsck --repair', and watch 'nereid status' until every range has all of its replicas.")
 	return nil
 }
 
-func printRecoveryPlan(plan *lifecycle.RecoveryPlan) error {
+func printRecoveryPlan(plan *recovery.Plan) error {
 	for _, node := range plan.LostNodes {
 		fmt.Printf("Lost: node %016x at %s. If it returns, it hands over missing file bytes and discards the rest.\n", node.NodeId, node.Address)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // confirmAbsence reports whether, for every group, a leader confirms that the requested node is no member of its range.
-// The directory cannot prove that, because an isolated node keeps its old routes.
+// Gossip cannot prove the absence, because an isolated node keeps its old routes.
 func (s *service) confirmAbsence(ctx context.Context, request *wire.NodeRequest) bool {
 	nodeIDs := s.listNodeIDs()
 	delete(nodeIDs, request.NodeId)

@@ -25,7 +25,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 		return nil, nil, err
 	}
 	ranges, peerIDs := map[uint64]*wire.PeerReport_LedRange{}, map[uint64]bool{request.NodeId: true}
-	for _, route := range s.Directory.ListRoutes() {
+	for _, route := range s.Gossip.ListRoutes() {
 		if route.Range.FindReplica(request.NodeId) != nil {
 			ranges[route.Range.RangeId] = &wire.PeerReport_LedRange{Range: route.Range}
 			for _, replica := range route.Range.Replicas {
@@ -44,7 +44,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	assessment.Node, assessment.ShortageBytes = subject.Record, s.computeShortage(ctx, request)
 	assessment.BlockingSnapshotCount = s.countBlockingSnapshots(ctx, request.NodeId)
 	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
-	for _, member := range s.Directory.ListNodes() {
+	for _, member := range s.Gossip.ListNodes() {
 		record := member.Record
 		if member.Liveness == gossip.Live && record.Address == subject.Record.Address && record.NodeId != request.NodeId && assessment.StartId == 0 {
 			assessment.Successor = record
@@ -64,7 +64,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 // countBlockingSnapshots returns wire.NodeAssessment.BlockingSnapshotCount. The recoder rewrites only the chunks of current files.
 // Without an answer it returns 0: the assessment must work in an outage, and a decommission repeats it until its end.
 func (s *service) countBlockingSnapshots(ctx context.Context, nodeID uint64) (count uint32) {
-	if !s.Directory.RequiresRecoding(nodeID) {
+	if !s.Gossip.RequiresRecoding(nodeID) {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
@@ -81,7 +81,7 @@ func (s *service) countBlockingSnapshots(ctx context.Context, nodeID uint64) (co
 // addUnroutedRanges adds the replicas of subject, which may be nil, that are newer than the routes of this node.
 func (s *service) addUnroutedRanges(ranges map[uint64]*wire.PeerReport_LedRange, subject *wire.PeerReport) {
 	for rangeID, replica := range subject.GetReplicas() {
-		if ranges[rangeID] == nil && replica.Range.Generation > s.Directory.FindRoute(replica.Range.FirstGroup).GetRange().GetGeneration() {
+		if ranges[rangeID] == nil && replica.Range.Generation > s.Gossip.FindRoute(replica.Range.FirstGroup).GetRange().GetGeneration() {
 			ranges[rangeID] = &wire.PeerReport_LedRange{Range: replica.Range}
 		}
 	}
@@ -113,7 +113,7 @@ func (s *service) countServingNodes(ctx context.Context, request *wire.NodeReque
 		return count
 	}
 	servingCount, unqueriedIDs := countServing(reports), map[uint64]bool{}
-	for _, member := range s.Directory.ListNodes() {
+	for _, member := range s.Gossip.ListNodes() {
 		if nodeID := member.Record.NodeId; !peerIDs[nodeID] {
 			unqueriedIDs[nodeID] = true
 		}
@@ -126,7 +126,7 @@ func (s *service) countServingNodes(ctx context.Context, request *wire.NodeReque
 
 func (s *service) listNodeIDs() map[uint64]bool {
 	nodeIDs := map[uint64]bool{}
-	for _, peer := range s.Directory.ListNodes() {
+	for _, peer := range s.Gossip.ListNodes() {
 		nodeIDs[peer.Record.NodeId] = true
 	}
 	return nodeIDs
@@ -137,7 +137,7 @@ func (s *service) fetchReports(ctx context.Context, method rpc.Method, request *
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	responses := concurrent.Map(slices.Collect(maps.Keys(peerIDs)), concurrent.Unlimited, func(nodeID uint64) *wire.PeerReport {
-		member, isKnown := s.Directory.FindNode(nodeID)
+		member, isKnown := s.Gossip.FindNode(nodeID)
 		if !isKnown || member.Liveness == gossip.Lost { // Gossip lags behind the return of a node.
 			return nil
 		}

@@ -172,9 +172,9 @@ func TestRecoveryOnACopiedSurvivorNamesTheFlagThatItNeeds(t *testing.T) {
 		f.RestoreDisk(0, f.CopyDisk(0))
 		f.RestartNode(0)
 		time.Sleep(15 * time.Second)
-		operator, plan, err := f.planRecovery(1, 2)
+		plan, err := f.planRecovery(1, 2)
 		require.NoError(t, err)
-		require.ErrorContains(t, operator.Recover(t.Context(), plan), "--trust-copied-directory")
+		require.ErrorContains(t, plan.Execute(t.Context()), "--trust-copied-directory")
 		for _, member := range f.GetNode(0).GetGossipCache().ListNodes() {
 			require.False(t, gossip.IsDeclaredLost(member.Record), "the refused recovery has declared a node lost")
 		}

@@ -106,7 +106,7 @@ func (o *Operator) Restart(ctx context.Context, node *wire.NodeRecord) error {
 		switch assessment.StartId {
 		case initial.StartId:
 			// The node may stop before it responds. The next assessment shows whether the request arrived.
-			_ = o.callNode(ctx, assessment.Node.Address, methodRestart, &wire.RestartNodeRequest{StartId: initial.StartId}, nil)
+			_ = o.CallWithTimeout(ctx, assessment.Node.Address, methodRestart, &wire.RestartNodeRequest{StartId: initial.StartId}, nil)
 		case 0:
 		default:
 			return "", nil

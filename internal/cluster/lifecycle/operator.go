@@ -22,7 +22,10 @@ const (
 
 // Operator runs operations on the nodes of one cluster. It is not safe for concurrent use.
 type Operator struct {
-	client *rpc.Client
+	Client *rpc.Client
+	// ReportProgress receives what an operation on node is waiting for, at each change.
+	ReportProgress func(node *wire.NodeRecord, progress string)
+
 	// addresses begins with the node that answered last.
 	addresses []string
 	nodes     []*wire.NodeRecord
@@ -30,15 +33,13 @@ type Operator struct {
 	lostNodes []*wire.NodeRecord
 	// lastModeVersion is that of the last mode that the operator has requested, of any node.
 	lastModeVersion uint64
-	// reportProgress receives what an operation on node is waiting for, each time that this changes.
-	reportProgress func(node *wire.NodeRecord, progress string)
 }
 
 // NewOperator learns the nodes of the cluster from the first of addresses that answers.
 func NewOperator(ctx context.Context, client *rpc.Client, addresses []string, reportProgress func(*wire.NodeRecord, string)) (*Operator, error) {
-	o := &Operator{client: client, addresses: slices.Clone(addresses), reportProgress: reportProgress}
+	o := &Operator{Client: client, ReportProgress: reportProgress, addresses: slices.Clone(addresses)}
 	response := &wire.ListNodesResponse{}
-	if err := o.callAnyNode(ctx, methodListNodes, &wire.ListNodesRequest{}, response); err != nil {
+	if err := o.CallAnyNode(ctx, methodListNodes, &wire.ListNodesRequest{}, response); err != nil {
 		return nil, err
 	}
 	o.nodes, o.lostNodes = response.Nodes, response.LostNodes
@@ -58,19 +59,19 @@ func (o *Operator) ListNodes() []*wire.NodeRecord { return o.nodes }
 // A lost node matches only if no other does, because a new disk may have replaced it at its address.
 func (o *Operator) FindNode(name string) (*wire.NodeRecord, error) {
 	candidates := o.nodes
-	if !slices.ContainsFunc(candidates, func(node *wire.NodeRecord) bool { return hasName(node, name) }) {
+	if !slices.ContainsFunc(candidates, func(node *wire.NodeRecord) bool { return HasName(node, name) }) {
 		candidates = o.lostNodes
 	}
 	var matches []*wire.NodeRecord
 	var matchingIDs []string
 	for _, node := range candidates {
-		if hasName(node, name) {
+		if HasName(node, name) {
 			matches, matchingIDs = append(matches, node), append(matchingIDs, fmt.Sprintf("%016x", node.NodeId))
 		}
 	}
 	switch len(matches) {
 	case 0:
-		return nil, newUnknownNodeError(name)
+		return nil, NewUnknownNodeError(name)
 	case 1:
 		return matches[0], nil
 	default:
@@ -78,25 +79,28 @@ func (o *Operator) FindNode(name string) (*wire.NodeRecord, error) {
 	}
 }
 
-func hasName(node *wire.NodeRecord, name string) bool {
+// HasName reports whether name is the address, the host or the hexadecimal ID of node.
+func HasName(node *wire.NodeRecord, name string) bool {
 	return name == fmt.Sprintf("%016x", node.NodeId) || name == node.Address || strings.HasPrefix(node.Address, name+":")
 }
 
-func newUnknownNodeError(name string) error {
+// NewUnknownNodeError reports that HasName holds for no node.
+func NewUnknownNodeError(name string) error {
 	return fmt.Errorf("no node has the address or ID %q; 'nereid status' lists the nodes", name)
 }
 
-func (o *Operator) callNode(ctx context.Context, address string, method rpc.Method, request, response rpc.Message) error {
+// CallWithTimeout calls the node at address, and waits for at most callTimeout.
+func (o *Operator) CallWithTimeout(ctx context.Context, address string, method rpc.Method, request, response rpc.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := o.client.Call(ctx, address, method, request, response, nil)
+	_, err := o.Client.Call(ctx, address, method, request, response, nil)
 	return err
 }
 
-// callAnyNode returns the first error if no node answers.
-func (o *Operator) callAnyNode(ctx context.Context, method rpc.Method, request, response rpc.Message) (firstErr error) {
+// CallAnyNode tries the known nodes in turn. It returns the first error if no node answers.
+func (o *Operator) CallAnyNode(ctx context.Context, method rpc.Method, request, response rpc.Message) (firstErr error) {
 	for index, address := range o.addresses {
-		err := o.callNode(ctx, address, method, request, response)
+		err := o.CallWithTimeout(ctx, address, method, request, response)
 		if err == nil {
 			o.addresses = append(o.addresses[index:], o.addresses[:index]...)
 			return nil
@@ -111,7 +115,7 @@ func (o *Operator) callAnyNode(ctx context.Context, method rpc.Method, request, 
 
 func (o *Operator) assessNode(ctx context.Context, node *wire.NodeRecord) (*wire.NodeAssessment, error) {
 	assessment := &wire.NodeAssessment{}
-	return assessment, o.callAnyNode(ctx, methodAssessNode, &wire.NodeRequest{NodeId: node.NodeId}, assessment)
+	return assessment, o.CallAnyNode(ctx, methodAssessNode, &wire.NodeRequest{NodeId: node.NodeId}, assessment)
 }
 
 // setMode asks the subject of assessment if that answers, so that its next report has the mode.
@@ -119,9 +123,9 @@ func (o *Operator) setMode(ctx context.Context, assessment *wire.NodeAssessment,
 	o.lastModeVersion = gossip.ComputeModeVersion(max(o.lastModeVersion, assessment.Node.Mode.GetVersion()))
 	request := &wire.SetNodeModeRequest{NodeId: assessment.Node.NodeId, Mode: mode, Version: o.lastModeVersion}
 	if assessment.StartId != 0 {
-		return o.callNode(ctx, assessment.Node.Address, methodSetMode, request, nil)
+		return o.CallWithTimeout(ctx, assessment.Node.Address, methodSetMode, request, nil)
 	}
-	return o.callAnyNode(ctx, methodSetMode, request, nil)
+	return o.CallAnyNode(ctx, methodSetMode, request, nil)
 }
 
 // waitForNode polls until getProgress returns an error, or an empty description of the remaining work.
@@ -137,7 +141,7 @@ func (o *Operator) waitForNode(ctx context.Context, node *wire.NodeRecord, getPr
 			return err
 		}
 		if progress != lastProgress {
-			o.reportProgress(node, progress)
+			o.ReportProgress(node, progress)
 			lastProgress = progress
 		}
 		clock.Sleep(ctx, pollInterval)

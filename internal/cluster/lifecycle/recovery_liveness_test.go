@@ -33,12 +33,12 @@ func TestRecoveryAcceptsReplacedNodesAsSoonAsTheStatusCallsThemLost(t *testing.T
 		// Without latency, no simulated time passes, so gossip cannot catch up with the commands.
 		f.Network.SetLatency(0, 0)
 		require.Equal(t, 2, f.countLostNodes())
-		operator, plan, err := f.planRecovery(1, 2)
+		plan, err := f.planRecovery(1, 2)
 		require.NoError(t, err)
 		require.Len(t, plan.LostNodes, 2)
 		member, _ := f.GetNode(0).GetGossipCache().FindNode(formerID)
 		require.Equal(t, gossip.Live, member.Liveness, "the survivor's gossip has yet to learn of the replacement")
-		require.NoError(t, operator.Recover(t.Context(), plan))
+		require.NoError(t, plan.Execute(t.Context()))
 	})
 }
 
@@ -52,7 +52,7 @@ func TestStartingNodeDoesNotReportLongFailedPeersAsAnswering(t *testing.T) {
 			member, _ := f.GetNode(2).GetGossipCache().FindNode(f.GetNode(0).GetID())
 			return member.Liveness == gossip.Live
 		})
-		_, _, err := f.planRecovery(3, 4)
+		_, err := f.planRecovery(3, 4)
 		require.NoError(t, err)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/cluster/recovery"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/fsck"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -41,22 +42,21 @@ func runWithConfig(t *testing.T, config testcluster.Config, test func(*testing.T
 	})
 }
 
-func (f *fixture) planRecovery(lostIndexes ...int) (*lifecycle.Operator, *lifecycle.RecoveryPlan, error) {
+func (f *fixture) planRecovery(lostIndexes ...int) (*recovery.Plan, error) {
 	operator, err := lifecycle.NewOperator(f.t.Context(), f.Admin, f.ListAddresses(), func(*wire.NodeRecord, string) {})
 	require.NoError(f.t, err)
 	var names []string
 	for _, index := range lostIndexes {
 		names = append(names, f.GetNodeName(index))
 	}
-	plan, err := operator.PlanRecovery(f.t.Context(), names)
-	return operator, plan, err
+	return recovery.BuildPlan(f.t.Context(), operator, names)
 }
 
 // recoverInSteps interrupts the recovery after each step, and returns the first plan.
 func (f *fixture) recoverInSteps(lostIndexes ...int) (steps []*wire.RecoveryStep) {
 	time.Sleep(detectionDelay)
 	for stepIndex := 0; ; stepIndex++ {
-		operator, plan, err := f.planRecovery(lostIndexes...)
+		plan, err := f.planRecovery(lostIndexes...)
 		require.NoError(f.t, err)
 		if stepIndex == 0 {
 			steps = plan.Steps
@@ -66,7 +66,7 @@ func (f *fixture) recoverInSteps(lostIndexes ...int) (steps []*wire.RecoveryStep
 		}
 		require.Less(f.t, stepIndex, len(steps))
 		plan.Steps = plan.Steps[:1]
-		require.NoError(f.t, operator.Recover(f.t.Context(), plan))
+		require.NoError(f.t, plan.Execute(f.t.Context()))
 	}
 }
 
@@ -94,34 +94,34 @@ func (f *fixture) getDescriptor(index int) *wire.RangeDescriptor {
 
 func TestRecoveryIsRefusedUnlessExactlyTheUnresponsiveNodesAreNamed(t *testing.T) {
 	runWithConfig(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
-		_, _, err := f.planRecovery(1)
+		_, err := f.planRecovery(1)
 		require.ErrorContains(t, err, "at node1 answers")
 
 		f.CrashNode(1)
 		time.Sleep(detectionDelay)
-		_, plan, err := f.planRecovery(1)
+		plan, err := f.planRecovery(1)
 		require.NoError(t, err)
 		assert.Empty(t, plan.Steps, "every range has a majority")
 
 		f.Network.Block("admin", "node2")
-		_, _, err = f.planRecovery(1, 2)
+		_, err = f.planRecovery(1, 2)
 		require.ErrorContains(t, err, "at node2 answers", "its peer still reaches it")
 		f.Heal()
 
 		f.CrashNode(2)
 		time.Sleep(detectionDelay)
-		_, _, err = f.planRecovery(1)
+		_, err = f.planRecovery(1)
 		require.ErrorContains(t, err, "name them if they are lost too: node2")
-		operator, plan, err := f.planRecovery(1, 2)
+		plan, err = f.planRecovery(1, 2)
 		require.NoError(t, err)
 		require.Len(t, plan.Steps, 5)
 
 		nodeID := plan.LostNodes[1].NodeId
 		f.RestartNode(2)
 		f.WaitUntilUsable()
-		require.ErrorContains(t, operator.Recover(t.Context(), plan), "at node2 answers")
+		require.ErrorContains(t, plan.Execute(t.Context()), "at node2 answers")
 		plan.LostNodes = nil
-		require.ErrorContains(t, operator.Recover(t.Context(), plan), "has a majority")
+		require.ErrorContains(t, plan.Execute(t.Context()), "has a majority")
 		assert.Equal(t, nodeID, f.GetNode(2).GetID())
 	})
 }
@@ -324,10 +324,10 @@ func (f *fixture) checkTotalLoss(lostGroup uint64) {
 	directories, random := []uint64{fs.RootInode}, rand.New(rand.NewPCG(1, 1))
 	var lastCounter uint64
 	for index := range 100 {
-		gossipCache, err := fileSystem.MakeDirectory(ctx, superuser, directories[random.IntN(len(directories))], fmt.Sprint(index), 0o755)
+		directory, err := fileSystem.MakeDirectory(ctx, superuser, directories[random.IntN(len(directories))], fmt.Sprint(index), 0o755)
 		require.NoError(t, err)
-		directories = append(directories, gossipCache.Inode)
-		lastCounter = f.writeFile(fileSystem, gossipCache.Inode, "file", 130<<10) & schema.MaxInodeCounter
+		directories = append(directories, directory.Inode)
+		lastCounter = f.writeFile(fileSystem, directory.Inode, "file", 130<<10) & schema.MaxInodeCounter
 	}
 	lostIndexes := f.ListReplicaNodes(lostGroup)
 	f.CrashNode(lostIndexes...)

@@ -30,10 +30,10 @@ const payloadDiskBytes, payloadScale = 512 << 20, 64
 func (d payloadDisk) measurePayloads() (byteCount int64) {
 	storeNames, _ := d.List(d.directory)
 	for _, storeName := range storeNames {
-		gossipCache := d.PathJoin(d.directory, storeName, "payload")
-		names, _ := d.List(gossipCache)
+		directory := d.PathJoin(d.directory, storeName, "payload")
+		names, _ := d.List(directory)
 		for _, name := range names {
-			if info, err := d.Stat(d.PathJoin(gossipCache, name)); err == nil {
+			if info, err := d.Stat(d.PathJoin(directory, name)); err == nil {
 				byteCount += payloadScale * info.Size()
 			}
 		}

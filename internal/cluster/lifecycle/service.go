@@ -16,7 +16,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
-	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // maxLag is the age of a committed entry that a member may lack, and still count as caught up.
@@ -35,17 +34,14 @@ var (
 
 // ServiceConfig holds the dependencies of RegisterHandlers.
 type ServiceConfig struct {
-	NodeID    uint64
-	Directory *gossip.Cache
-	Host      *replication.Host
-	Engine    *engine.Engine
+	NodeID uint64
+	Gossip *gossip.Cache
+	Host   *replication.Host
 	// ReplicaSizes yields the descriptor and the bytes of each replica on this node.
 	ReplicaSizes iter.Seq2[*wire.RangeDescriptor, int64]
 	GetUsedBytes func() (engineBytes, payloadBytes uint64)
 	// HasBacklog reports whether the node has yet to backfill bytes of the range.
-	HasBacklog func(*wire.RangeDescriptor) bool
-	// RebuildKeys implements wire.RecoveryStep.RebuildsKeys.
-	RebuildKeys   func(context.Context, *wire.RangeDescriptor) error
+	HasBacklog    func(*wire.RangeDescriptor) bool
 	ListSnapshots func(context.Context) ([]*wire.NamedSnapshot, error)
 	Client        *rpc.Client
 	Logger        *slog.Logger
@@ -68,21 +64,17 @@ func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
 	rpc.Handle(server, methodGetAbsenceReport, s.handleGetAbsenceReport)
 	rpc.Handle(server, methodGetSizeReport, s.handleGetSizeReport)
 	rpc.Handle(server, methodRestart, s.handleRestart)
-	rpc.Handle(server, methodGetInventory, s.handleGetInventory)
-	rpc.Handle(server, methodDeclareLost, s.handleDeclareLost)
-	rpc.Handle(server, methodRecover, s.handleRecover)
-	rpc.Handle(server, methodReadRows, s.handleReadRows)
 }
 
 func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	hasReplica := map[uint64]bool{}
-	for _, route := range s.Directory.ListRoutes() {
+	for _, route := range s.Gossip.ListRoutes() {
 		for _, replica := range route.Range.Replicas {
 			hasReplica[replica.NodeId] = true
 		}
 	}
 	response := &wire.ListNodesResponse{}
-	for _, member := range s.Directory.ListNodes() {
+	for _, member := range s.Gossip.ListNodes() {
 		if !member.HasLeft() || hasReplica[member.Record.NodeId] {
 			response.Nodes = append(response.Nodes, member.Record)
 		} else if member.IsRetained() {
@@ -93,7 +85,7 @@ func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buff
 }
 
 func (s *service) findNode(nodeID uint64) (gossip.Node, error) {
-	member, isKnown := s.Directory.FindNode(nodeID)
+	member, isKnown := s.Gossip.FindNode(nodeID)
 	if !isKnown {
 		return member, fmt.Errorf("node %016x is unknown", nodeID)
 	}
@@ -108,7 +100,7 @@ func (s *service) handleSetMode(_ context.Context, request *wire.SetNodeModeRequ
 	if gossip.IsDeclaredLost(member.Record) {
 		return nil, nil, fmt.Errorf("node %016x was declared lost, so it can return only as a new node", request.NodeId)
 	}
-	if mode := s.Directory.MergeMode(request.NodeId, &wire.NodeMode{Value: request.Mode, Version: request.Version}); mode != request.Mode {
+	if mode := s.Gossip.MergeMode(request.NodeId, &wire.NodeMode{Value: request.Mode, Version: request.Version}); mode != request.Mode {
 		return nil, nil, fmt.Errorf("a later command has set the mode of node %016x to %v", request.NodeId, mode)
 	}
 	s.Logger.Info("changed the mode of a node", "address", member.Record.Address, "mode", request.Mode)
@@ -122,10 +114,19 @@ func (s *service) handleRestart(_ context.Context, request *wire.RestartNodeRequ
 	return nil, nil, nil
 }
 
+// FetchResponderID returns the ID of the node that answers at the address of record. It differs from record.NodeId after the replacement of a disk.
+func FetchResponderID(ctx context.Context, client *rpc.Client, record *wire.NodeRecord) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	report := &wire.PeerReport{}
+	_, err := client.Call(ctx, record.Address, methodGetReport, &wire.NodeRequest{NodeId: record.NodeId}, report, nil)
+	return report.NodeId, err
+}
+
 func (s *service) handleGetReport(ctx context.Context, request *wire.NodeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	replicas := s.Host.ListReplicas()
 	report := &wire.PeerReport{
-		NodeId: s.NodeID, StartId: s.startID, Mode: s.Directory.GetOwnMode(), IsVoting: s.Host.IsVoting(),
+		NodeId: s.NodeID, StartId: s.startID, Mode: s.Gossip.GetOwnMode(), IsVoting: s.Host.IsVoting(),
 		ReplicaCount: uint32(len(replicas)), Replicas: map[uint64]*wire.PeerReport_Replica{},
 	}
 	replicas = slices.DeleteFunc(replicas, func(replica *replication.Replica) bool {

@@ -14,7 +14,7 @@ import (
 // The gossiped usage includes a moving replica on both of its nodes, so a shortage by it needs a count of the
 // ranges. Gossiping only the bytes of voters would not do, because the records of two nodes are from different times.
 func (s *service) computeShortage(ctx context.Context, request *wire.NodeRequest) uint64 {
-	estimatedBytes := s.Directory.EstimateShortage(request.NodeId)
+	estimatedBytes := s.Gossip.EstimateShortage(request.NodeId)
 	if estimatedBytes == 0 {
 		return 0
 	}
@@ -22,7 +22,7 @@ func (s *service) computeShortage(ctx context.Context, request *wire.NodeRequest
 	if !isComplete {
 		return estimatedBytes
 	}
-	return min(estimatedBytes, s.Directory.ComputeShortage(request.NodeId, files))
+	return min(estimatedBytes, s.Gossip.ComputeShortage(request.NodeId, files))
 }
 
 func (s *service) handleGetSizeReport(context.Context, *wire.NodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/cluster/recovery"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
@@ -32,10 +33,10 @@ func recoverNodes(t *testing.T, cluster *testcluster.Cluster, lostIndexes ...int
 	}
 	operator, err := lifecycle.NewOperator(t.Context(), cluster.Admin, cluster.ListAddresses(), func(*wire.NodeRecord, string) {})
 	require.NoError(t, err)
-	plan, err := operator.PlanRecovery(t.Context(), names)
+	plan, err := recovery.BuildPlan(t.Context(), operator, names)
 	require.NoError(t, err)
 	require.NotEmpty(t, plan.Steps)
-	return operator.Recover(t.Context(), plan)
+	return plan.Execute(t.Context())
 }
 
 func resetNodes(cluster *testcluster.Cluster, indexes ...int) {

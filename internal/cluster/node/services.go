@@ -14,6 +14,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
+	"github.com/nereidfs/nereid/internal/cluster/recovery"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/quota"
@@ -196,16 +197,23 @@ func (i *instance) startClusterServices(membership *wire.ClusterMembership) erro
 	m.placementMetrics = placement.RegisterHandlers(i.server, i.client, m.store, m.gossip)
 	lifecycle.RegisterHandlers(i.server, lifecycle.ServiceConfig{
 		NodeID:         i.self.NodeId,
-		Directory:      m.gossip,
+		Gossip:         m.gossip,
 		Host:           m.store.GetHost(),
 		Client:         i.client,
 		Logger:         config.Logger,
-		Engine:         i.engine,
 		ReplicaSizes:   m.visitReplicaSizes,
 		GetUsedBytes:   i.payloads.GetUsedBytes,
 		HasBacklog:     m.store.GetPayloadServer().HasBacklog,
 		RequestRestart: config.OnRestartRequest,
 		ListSnapshots:  namedsnapshot.NewCatalog(m.router).List,
+	})
+	recovery.RegisterHandlers(i.server, recovery.ServiceConfig{
+		NodeID: i.self.NodeId,
+		Gossip: m.gossip,
+		Host:   m.store.GetHost(),
+		Client: i.client,
+		Logger: config.Logger,
+		Engine: i.engine,
 		RebuildKeys: func(ctx context.Context, descriptor *wire.RangeDescriptor) error {
 			return m.store.GetPayloadServer().RebuildKeys(ctx, m.router, descriptor)
 		},

@@ -1,4 +1,4 @@
-package lifecycle
+package recovery
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -158,7 +159,7 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 		}
 		if own := covered[0]; own.hasMajority && own.newest.RangeId == replica.Range.RangeId && own.newest.FindReplica(replica.NodeId) != nil {
 			return nil, fmt.Errorf("%w: the replica of range %016x on node %016x has yet to apply a split; repeat the command when it has caught up",
-				ErrRefused, replica.Range.RangeId, replica.NodeId)
+				lifecycle.ErrRefused, replica.Range.RangeId, replica.NodeId)
 		}
 		step := &wire.RecoveryStep{NodeId: replica.NodeId, Source: replica.Range, Ranges: rangesBySource[replica]}
 		for _, i := range covered {

@@ -1,18 +1,21 @@
-package lifecycle
+package recovery
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 var (
@@ -21,19 +24,42 @@ var (
 	methodRecover      = rpc.Method{ID: 79, Name: "recover ranges", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
 )
 
+// ServiceConfig holds the dependencies of RegisterHandlers.
+type ServiceConfig struct {
+	NodeID uint64
+	Gossip *gossip.Cache
+	Host   *replication.Host
+	Engine *engine.Engine
+	// RebuildKeys implements wire.RecoveryStep.RebuildsKeys.
+	RebuildKeys func(context.Context, *wire.RangeDescriptor) error
+	Client      *rpc.Client
+	Logger      *slog.Logger
+}
+
+type service struct{ ServiceConfig }
+
+// RegisterHandlers makes the node serve the calls of BuildPlan and Plan.Execute.
+func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
+	s := &service{config}
+	rpc.Handle(server, methodGetInventory, s.handleGetInventory)
+	rpc.Handle(server, methodDeclareLost, s.handleDeclareLost)
+	rpc.Handle(server, methodRecover, s.handleRecover)
+	rpc.Handle(server, methodReadRows, s.handleReadRows)
+}
+
 func (s *service) handleGetInventory(_ context.Context, request *wire.InventoryRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	inventory := &wire.Inventory{NodeId: s.NodeID, IsDiskUnconfirmed: !s.isDiskConfirmed()}
 	for _, replica := range s.Host.ListReplicas() {
 		inventory.Replicas = append(inventory.Replicas, s.describeReplica(replica))
 	}
-	for _, member := range s.Directory.ListNodes() {
-		inventory.Nodes = append(inventory.Nodes, member.Record)
-		if member.Liveness == gossip.Live {
-			inventory.LiveNodeIds = append(inventory.LiveNodeIds, member.Record.NodeId)
+	for _, node := range s.Gossip.ListNodes() {
+		inventory.Nodes = append(inventory.Nodes, node.Record)
+		if node.Liveness == gossip.Live {
+			inventory.LiveNodeIds = append(inventory.LiveNodeIds, node.Record.NodeId)
 		}
 	}
 	if request.IncludesRoutes {
-		for _, route := range s.Directory.ListRoutes() {
+		for _, route := range s.Gossip.ListRoutes() {
 			inventory.Routes = append(inventory.Routes, route.Range)
 		}
 	}
@@ -57,24 +83,21 @@ func (s *service) describeReplica(replica *replication.Replica) *wire.ReplicaPos
 
 func (s *service) handleDeclareLost(ctx context.Context, request *wire.DeclareLostRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	for _, nodeID := range request.NodeIds {
-		if member, isKnown := s.Directory.FindNode(nodeID); isKnown && s.isAnswering(ctx, member) {
-			return nil, nil, newAnsweringError(member.Record)
+		if node, isKnown := s.Gossip.FindNode(nodeID); isKnown && s.isAnswering(ctx, node) {
+			return nil, nil, newAnsweringError(node.Record)
 		}
 	}
 	s.Logger.Warn("an administrator has declared nodes lost", "node_ids", fmt.Sprintf("%016x", request.NodeIds))
-	return nil, nil, s.Directory.DeclareLost(request.NodeIds)
+	return nil, nil, s.Gossip.DeclareLost(request.NodeIds)
 }
 
 // isAnswering repeats the planner's check on this node's own gossip, which may be newer.
-func (s *service) isAnswering(ctx context.Context, member gossip.Node) bool {
-	if member.Liveness != gossip.Live {
+func (s *service) isAnswering(ctx context.Context, node gossip.Node) bool {
+	if node.Liveness != gossip.Live {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	report := &wire.PeerReport{}
-	_, err := s.Client.Call(ctx, member.Record.Address, methodGetReport, &wire.NodeRequest{NodeId: member.Record.NodeId}, report, nil)
-	return err != nil || member.ApplyResponder(report.NodeId) == gossip.Live
+	responderID, err := lifecycle.FetchResponderID(ctx, s.Client, node.Record)
+	return err != nil || node.ApplyResponder(responderID) == gossip.Live
 }
 
 func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -136,16 +159,16 @@ func (s *service) checkStep(step *wire.RecoveryStep) error {
 		return fmt.Errorf("the step for node %016x reached node %016x", step.NodeId, s.NodeID)
 	}
 	mayReturn := func(nodeID uint64) bool {
-		member, isKnown := s.Directory.FindNode(nodeID)
-		return isKnown && !gossip.IsDeclaredLost(member.Record)
+		node, isKnown := s.Gossip.FindNode(nodeID)
+		return isKnown && !gossip.IsDeclaredLost(node.Record)
 	}
-	for _, route := range s.Directory.ListRoutes() {
+	for _, route := range s.Gossip.ListRoutes() {
 		isIncomplete := slices.ContainsFunc(step.IncompleteRanges, func(incomplete *wire.RangeDescriptor) bool {
 			return incomplete.RangeId == route.Range.RangeId && incomplete.Generation >= route.Range.Generation
 		})
 		for _, bounds := range step.Ranges {
 			if route.Range.OverlapsRange(bounds) && !isIncomplete && route.Range.HasNodeMajority(mayReturn) {
-				return fmt.Errorf("%w: range %016x has a majority on nodes that are not declared lost", ErrRefused, route.Range.RangeId)
+				return fmt.Errorf("%w: range %016x has a majority on nodes that are not declared lost", lifecycle.ErrRefused, route.Range.RangeId)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package lifecycle
+package recovery
 
 import (
 	"bytes"
@@ -78,17 +78,17 @@ func (s *service) fetchPage(ctx context.Context, cursor *rowCursor) error {
 	if len(cursor.page.Keys) > 0 || len(cursor.page.NextKey) == 0 {
 		return nil
 	}
-	member, err := s.findNode(cursor.replica.NodeId)
-	if err != nil {
-		return err
+	node, isKnown := s.Gossip.FindNode(cursor.replica.NodeId)
+	if !isKnown {
+		return fmt.Errorf("node %016x is unknown", cursor.replica.NodeId)
 	}
 	request := &wire.ReadRowsRequest{Replica: cursor.replica, StartKey: cursor.page.NextKey, EndKey: cursor.span.End}
 	cursor.page = &wire.RaftSnapshotPage{}
-	if _, err := s.Client.Call(ctx, member.Record.Address, methodReadRows, request, cursor.page, nil); err != nil {
-		return fmt.Errorf("read the rows at %s: %w", member.Record.Address, err)
+	if _, err := s.Client.Call(ctx, node.Record.Address, methodReadRows, request, cursor.page, nil); err != nil {
+		return fmt.Errorf("read the rows at %s: %w", node.Record.Address, err)
 	}
 	if len(cursor.page.Keys) != len(cursor.page.Values) {
-		return fmt.Errorf("a page from %s has %d keys and %d values", member.Record.Address, len(cursor.page.Keys), len(cursor.page.Values))
+		return fmt.Errorf("a page from %s has %d keys and %d values", node.Record.Address, len(cursor.page.Keys), len(cursor.page.Values))
 	}
 	return nil
 }

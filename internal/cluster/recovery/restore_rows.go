@@ -1,4 +1,4 @@
-package lifecycle
+package recovery
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -59,7 +60,7 @@ func (s *service) rewriteRows(ctx context.Context, source *wire.ReplicaPosition,
 	var byteCount int
 	err := s.Host.AccessRows(source.Range, func(_ []byte, lostRows *wire.LostRows) error {
 		if lostRows == nil {
-			return fmt.Errorf("%w: the replica no longer lacks rows", ErrRefused)
+			return fmt.Errorf("%w: the replica no longer lacks rows", lifecycle.ErrRefused)
 		}
 		if err := write(batch); err != nil || batch.IsEmpty() {
 			return err
