@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/base/atomicfile"
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/base/config"
 	"github.com/nereidfs/nereid/internal/fs/mountedpath"
 	"github.com/nereidfs/nereid/internal/fs/treecopy"
 )
@@ -41,7 +41,7 @@ func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) 
 		path = target
 	}
 	// The temporary name does not contain that of path, which may already have the maximum length.
-	file, err := os.OpenFile(config.GetSiblingPath(path, ".nereid-cp-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
+	file, err := os.OpenFile(atomicfile.GetSiblingPath(path, ".nereid-cp-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
 	if err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
@@ -61,12 +61,12 @@ func findDescriptorLink(path string) (descriptor int, isFound bool) {
 		return 0, false
 	}
 	var fileSystem unix.Statfs_t
-	if unix.Statfs(config.GetSiblingPath(path, "."), &fileSystem) == nil && fileSystem.Type == unix.PROC_SUPER_MAGIC {
+	if unix.Statfs(atomicfile.GetSiblingPath(path, "."), &fileSystem) == nil && fileSystem.Type == unix.PROC_SUPER_MAGIC {
 		descriptor, err = strconv.Atoi(filepath.Base(path))
 		return descriptor, err == nil
 	}
 	if !filepath.IsAbs(target) {
-		target = config.GetSiblingPath(path, target)
+		target = atomicfile.GetSiblingPath(path, target)
 	}
 	return findDescriptorLink(target)
 }
@@ -119,7 +119,7 @@ func (f *temporaryFile) Commit() error {
 	if err := os.Rename(f.file.Name(), f.destinationPath); err != nil {
 		return err
 	}
-	err := config.SyncParent(f.destinationPath)
+	err := atomicfile.SyncParent(f.destinationPath)
 	if errors.Is(err, fs.ErrPermission) { // Only a reader can open a directory, and a copy needs no read permission.
 		return unix.Syncfs(int(f.file.Fd()))
 	}

@@ -6,17 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const (
-	// reservationDelay is the age from which a call reserves a key after fewer than immediateAttemptCount
-	// attempts, each of which may have waited behind the reservations of others.
-	reservationDelay = 100 * time.Millisecond
-	// firstReservationDuration doubles for each further reservation of a call, whose round trips must be long.
-	firstReservationDuration = time.Second
-)
+// reservationDelay is the age from which a call reserves a key after fewer than immediateAttemptCount
+// attempts, each of which may have waited behind the reservations of others.
+const reservationDelay = 100 * time.Millisecond
+
+// reservationDurations doubles for each further reservation of a call, whose round trips must be long.
+var reservationDurations = backoff.Exponential{Initial: time.Second, Max: wire.MaxReservationDuration}
 
 // contention paces the attempts of one call. Without a reservation, a client with
 // a longer round trip would lose to the others for as long as they continue.
@@ -36,7 +36,7 @@ func (c *contention) prepareAttempt(ctx context.Context, client *kvclient.Client
 	if c.contested == nil || client.IsReadOnly() || attemptIndex < immediateAttemptCount && time.Since(c.startTime) < reservationDelay {
 		return waitBeforeAttempt(ctx, attemptIndex)
 	}
-	duration := min(firstReservationDuration<<min(c.reservationCount, 8), wire.MaxReservationDuration)
+	duration := reservationDurations.GetDelay(c.reservationCount)
 	c.reservationCount++
 	var err error
 	c.reservation, err = client.Reserve(ctx, c.contested.Group, c.contested.Key, duration)

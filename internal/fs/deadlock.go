@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -26,11 +27,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// The interval between the searches of one call doubles from the first value to the second.
-const (
-	minDeadlockSearchInterval = 125 * time.Millisecond
-	maxDeadlockSearchInterval = 2 * time.Second
-)
+// deadlockSearchBackoff gives the intervals between the searches of one call.
+var deadlockSearchBackoff = backoff.Exponential{Initial: 125 * time.Millisecond, Max: 2 * time.Second}
 
 // restartTimeout allows for the signal handler between an interrupted call and its restart.
 const restartTimeout = 125 * time.Millisecond
@@ -59,7 +57,7 @@ type recordLockOwners struct {
 func (r *recordLockOwners) hasOwner(table *openTable, owner locktable.Owner) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.buildTime) >= minDeadlockSearchInterval {
+	if time.Since(r.buildTime) >= deadlockSearchBackoff.Initial {
 		r.owners, r.buildTime = map[locktable.Owner]bool{}, time.Now()
 		table.mutex.Lock()
 		defer table.mutex.Unlock()
@@ -86,9 +84,9 @@ type deadlockDetection struct {
 	wait         lockWait
 	mayBeStored  bool
 	deletedCycle []lockWait
-	// The next search begins interval after searchTime.
-	searchTime time.Time
-	interval   time.Duration
+	// searchTime is the end of the last of searchCount searches, or the start of the call.
+	searchTime  time.Time
+	searchCount int
 }
 
 // suspendedDetection has a new address after each interruption.
@@ -100,7 +98,7 @@ func (file *File) resumeDetection(lock Lock) *deadlockDetection {
 	if suspended, isSuspended := file.open.lockWaiters.suspendedDetections.LoadAndDelete(call); isSuspended {
 		return suspended.(*suspendedDetection).deadlockDetection
 	}
-	return &deadlockDetection{lockCall: call, searchLock: semaphore.NewWeighted(1), searchTime: time.Now(), interval: minDeadlockSearchInterval}
+	return &deadlockDetection{lockCall: call, searchLock: semaphore.NewWeighted(1), searchTime: time.Now()}
 }
 
 // endCall ends the wait, unless the call has been interrupted and returns within restartTimeout.
@@ -140,7 +138,7 @@ func (d *deadlockDetection) waitForDeadlock(callContext context.Context) bool {
 		d.wait = lockWait{inode: d.file.GetInode(), request: d.lock.makeRequest(f.session.id.Load())}
 		d.wait.key = schema.LockWaitKey(d.wait.request.Owner.SessionID, d.lock.Owner, f.kv.NewTimestamp(), rand.Uint64())
 	}
-	for ; time.Since(d.searchTime) >= d.interval || clock.Sleep(callContext, d.interval-time.Since(d.searchTime)); d.searchTime, d.interval = time.Now(), min(2*d.interval, maxDeadlockSearchInterval) {
+	for ; d.waitForNextSearch(callContext); d.searchTime, d.searchCount = time.Now(), d.searchCount+1 {
 		if !f.recordLockOwners.hasOwner(f.openTable, d.wait.request.Owner) {
 			continue
 		}
@@ -157,6 +155,12 @@ func (d *deadlockDetection) waitForDeadlock(callContext context.Context) bool {
 		}
 	}
 	return false
+}
+
+// waitForNextSearch reports whether the next search became due before ctx ended.
+func (d *deadlockDetection) waitForNextSearch(ctx context.Context) bool {
+	delay := deadlockSearchBackoff.GetDelay(d.searchCount) - time.Since(d.searchTime)
+	return delay <= 0 || clock.Sleep(ctx, delay)
 }
 
 // storeWait stores wait unless it exists. The commit applies at most once, because a repetition could follow the end of the wait.

@@ -3,14 +3,13 @@ package config
 import (
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/BurntSushi/toml"
-	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/nereidfs/nereid/internal/base/atomicfile"
 )
 
 // maxTextBytes refuses a wrong file, such as a device, before it fills the memory.
@@ -52,30 +51,5 @@ func WriteTOML(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return ReplaceFile(path, content, 0o644)
-}
-
-// ReplaceFile atomically and durably sets the content of the file at path.
-func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
-	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
-	}
-	return SyncParent(path)
-}
-
-// GetSiblingPath replaces the last component of path with name. It does not clean the
-// directory as filepath.Dir does, because ".." after a symbolic link leads to the target's parent.
-func GetSiblingPath(path, name string) string {
-	directory, _ := filepath.Split(path)
-	return directory + name
-}
-
-// SyncParent makes the entry of path in its directory durable.
-func SyncParent(path string) error {
-	directory, err := os.Open(GetSiblingPath(path, "."))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return atomicfile.Replace(path, content, 0o644)
 }

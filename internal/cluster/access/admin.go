@@ -29,14 +29,14 @@ func buildChange(response *wire.AccessChangeResponse) Change {
 // CreateToken returns a new token for role.
 func (a Administrator) CreateToken(ctx context.Context, role certificate.Role, lifetime time.Duration) (Token, Change, error) {
 	var response wire.AccessChangeResponse
-	err := callAnyNode(ctx, a.Client, a.Addresses, methodCreateToken, &wire.CreateTokenRequest{Role: string(role), LifetimeNanoseconds: int64(lifetime)}, &response)
+	err := callUntilAnswered(ctx, a.Client, a.Addresses, methodCreateToken, &wire.CreateTokenRequest{Role: string(role), LifetimeNanoseconds: int64(lifetime)}, &response)
 	return Token{response.Token}, buildChange(&response), err
 }
 
 // ListEntries returns the tokens or the credentials, oldest first.
 func (a Administrator) ListEntries(ctx context.Context, kind Kind) ([]Entry, error) {
 	var response wire.AccessRecords
-	err := callAnyNode(ctx, a.Client, a.Addresses, methodListRecords, nil, &response)
+	err := callUntilAnswered(ctx, a.Client, a.Addresses, methodListRecords, nil, &response)
 	entries := []Entry{}
 	for _, record := range response.Records {
 		if getKind(record) == kind {
@@ -49,14 +49,14 @@ func (a Administrator) ListEntries(ctx context.Context, kind Kind) ([]Entry, err
 // Revoke ends a token or a credential for good. It is idempotent.
 func (a Administrator) Revoke(ctx context.Context, kind Kind, id certificate.ID) (Change, error) {
 	var response wire.AccessChangeResponse
-	err := callAnyNode(ctx, a.Client, a.Addresses, methodRevoke, &wire.RevokeRequest{Id: uint64(id), IsToken: kind == KindToken}, &response)
+	err := callUntilAnswered(ctx, a.Client, a.Addresses, methodRevoke, &wire.RevokeRequest{Id: uint64(id), IsToken: kind == KindToken}, &response)
 	return buildChange(&response), err
 }
 
 // ReplaceAuthority gives the cluster a new CA that trusts the former one, unless a replacement is in progress.
 func (a Administrator) ReplaceAuthority(ctx context.Context) (unconfirmedNodes []string, _ error) {
 	var response wire.AccessChangeResponse
-	err := callAnyNode(ctx, a.Client, a.Addresses, methodReplaceAuthority, &wire.ReplaceAuthorityRequest{}, &response)
+	err := callUntilAnswered(ctx, a.Client, a.Addresses, methodReplaceAuthority, &wire.ReplaceAuthorityRequest{}, &response)
 	return append([]string{}, response.UnconfirmedAddresses...), err
 }
 
@@ -64,6 +64,6 @@ func (a Administrator) ReplaceAuthority(ctx context.Context) (unconfirmedNodes [
 // unless revokesOutdated is true and the credential is not of the node role. It is idempotent.
 func (a Administrator) RetireAuthority(ctx context.Context, revokesOutdated bool) (unconfirmedNodes []string, _ error) {
 	var response wire.AccessChangeResponse
-	err := callAnyNode(ctx, a.Client, a.Addresses, methodRetireAuthority, &wire.RetireAuthorityRequest{RevokesOutdatedCredentials: revokesOutdated}, &response)
+	err := callUntilAnswered(ctx, a.Client, a.Addresses, methodRetireAuthority, &wire.RetireAuthorityRequest{RevokesOutdatedCredentials: revokesOutdated}, &response)
 	return append([]string{}, response.UnconfirmedAddresses...), err
 }

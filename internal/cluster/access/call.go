@@ -38,11 +38,11 @@ func CheckAccess(ctx context.Context, client *rpc.Client, addresses []string) ([
 
 // ConfirmAccess returns nil only after a node has accepted the credential of client.
 func ConfirmAccess(ctx context.Context, client *rpc.Client, addresses []string) error {
-	return callAnyNode(ctx, client, addresses, methodCheckAccess, nil, nil)
+	return callUntilAnswered(ctx, client, addresses, methodCheckAccess, nil, nil)
 }
 
-// callAnyNode calls the nodes until one answers, the failure is certain, or ctx ends.
-func callAnyNode(ctx context.Context, client *rpc.Client, addresses []string, method rpc.Method, request, response rpc.Message) error {
+// callUntilAnswered calls the nodes until one answers, the failure is certain, or ctx ends.
+func callUntilAnswered(ctx context.Context, client *rpc.Client, addresses []string, method rpc.Method, request, response rpc.Message) error {
 	for {
 		err := callEachNode(ctx, client, addresses, method, request, response)
 		if !errors.Is(err, errNoAnswer) || !clock.Sleep(ctx, retryInterval) {
@@ -54,27 +54,27 @@ func callAnyNode(ctx context.Context, client *rpc.Client, addresses []string, me
 // callEachNode calls addresses in turn until one answers. It repeats that only while nothing listens.
 func callEachNode(ctx context.Context, client *rpc.Client, addresses []string, method rpc.Method, request, response rpc.Message) error {
 	for startTime := time.Now(); ; {
-		var silence, refusal, absence error
+		var noAnswerErr, handshakeErr, noListenerErr error
 		for _, address := range addresses {
 			_, err := client.Call(ctx, address, method, request, response, nil)
 			switch _, isRemote := errors.AsType[*rpc.RemoteError](err); {
 			case err == nil || isRemote || errors.Is(err, rpc.ErrRevoked):
 				return err
 			case errors.Is(err, rpc.ErrHandshake):
-				refusal = cmp.Or(refusal, err)
+				handshakeErr = cmp.Or(handshakeErr, err)
 			case errors.Is(err, rpc.ErrNoListener):
-				absence = cmp.Or(absence, err)
+				noListenerErr = cmp.Or(noListenerErr, err)
 			default:
-				silence = cmp.Or(silence, err)
+				noAnswerErr = cmp.Or(noAnswerErr, err)
 			}
 		}
 		switch {
-		case silence != nil:
-			return fmt.Errorf("%w: %w; check the addresses and the firewall", errNoAnswer, silence)
-		case absence == nil:
-			return refusal
+		case noAnswerErr != nil:
+			return fmt.Errorf("%w: %w; check the addresses and the firewall", errNoAnswer, noAnswerErr)
+		case noListenerErr == nil:
+			return handshakeErr
 		case time.Since(startTime) > listenerTimeout || !clock.Sleep(ctx, retryInterval):
-			return cmp.Or(refusal, fmt.Errorf("%w; check the addresses, and that 'nereid node' runs there", absence))
+			return cmp.Or(handshakeErr, fmt.Errorf("%w; check the addresses, and that 'nereid node' runs there", noListenerErr))
 		}
 	}
 }

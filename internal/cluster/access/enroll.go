@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -33,7 +34,7 @@ func CreateAuthority(dataDirectory string, first EnrollmentRequest, tokenLifetim
 		return nil, Token{}, err
 	}
 	token.Addresses = []string{first.Address}
-	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: generateID(), Name: first.Name, Role: certificate.RoleNode}, DefaultCertificateLifetime))
+	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: certificate.ID(randomid.GenerateSecure(64)), Name: first.Name, Role: certificate.RoleNode}, DefaultCertificateLifetime))
 	if err != nil {
 		return nil, Token{}, err
 	}
@@ -75,7 +76,7 @@ func enroll(
 	client := rpc.NewClient(rpc.ClientConfig{Network: network, TLS: tlsConfig})
 	defer client.Close()
 	var response wire.EnrollmentResponse
-	if err := callAnyNode(ctx, client, addresses, method, buildRequest(publicKey), &response); err != nil {
+	if err := callUntilAnswered(ctx, client, addresses, method, buildRequest(publicKey), &response); err != nil {
 		return nil, nil, err
 	}
 	credential, err := decodeEnrollment(&response, key)

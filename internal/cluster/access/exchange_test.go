@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/certificate/certificatetest"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -26,7 +27,7 @@ func startService(t *testing.T, network *memnet.Network, authority certificate.A
 		require.NoError(t, CreateRegistry(directory, authority))
 	}
 	logger := slog.New(slog.DiscardHandler)
-	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: generateID(), Name: address, Role: certificate.RoleNode}, time.Hour))
+	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: certificate.ID(randomid.GenerateSecure(64)), Name: address, Role: certificate.RoleNode}, time.Hour))
 	require.NoError(t, err)
 	service, err := OpenService(ServiceConfig{
 		Credential: credential, DataDirectory: directory, SeedAddresses: []string{"node0"}, Logger: logger,
@@ -59,7 +60,7 @@ func startServices(t *testing.T, network *memnet.Network) (services []*Service) 
 }
 
 func generateWorker() certificate.Peer {
-	return certificate.Peer{Identity: setLifetime(certificate.Identity{ID: generateID(), Name: "worker", Role: certificate.RoleWorker}, time.Hour)}
+	return certificate.Peer{Identity: setLifetime(certificate.Identity{ID: certificate.ID(randomid.GenerateSecure(64)), Name: "worker", Role: certificate.RoleWorker}, time.Hour)}
 }
 
 func TestNodeWithoutARegistryAdmitsNoClientUntilAnExchange(t *testing.T) {
@@ -153,7 +154,7 @@ func TestIsolatedNodeRefusesARevokedCredentialOnceItReachesAPeer(t *testing.T) {
 func TestRestoreOfTheDataDirectoryReadmitsNoCredential(t *testing.T) {
 	authority, worker, retired := certificatetest.GenerateAuthority(t), generateWorker(), generateWorker()
 	retired.Role = certificate.RoleNode
-	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: generateID(), Name: "node", Role: certificate.RoleNode}, time.Hour))
+	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: certificate.ID(randomid.GenerateSecure(64)), Name: "node", Role: certificate.RoleNode}, time.Hour))
 	require.NoError(t, err)
 	config := ServiceConfig{Credential: credential, MarkerDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	openBackup := func() *Service {

@@ -16,7 +16,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/base/atomicfile"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -95,7 +95,7 @@ func (r *registry) save() error {
 	if bytes.Equal(snapshot.digest, r.savedDigest) {
 		return nil
 	}
-	if err := config.ReplaceFile(r.path, slices.Concat(snapshot.content, snapshot.digest), 0o600); err != nil {
+	if err := atomicfile.Replace(r.path, slices.Concat(snapshot.content, snapshot.digest), 0o600); err != nil {
 		return fmt.Errorf("save the tokens and credentials: %w", err)
 	}
 	r.savedDigest = snapshot.digest

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -53,7 +54,7 @@ func (s *Service) handleJoin(_ context.Context, request *wire.JoinRequest, _ *bu
 	if err := cmp.Or(validateName(request.Name), checkClockOffset(time.Unix(request.RequestTime, 0), time.Now())); err != nil {
 		return nil, nil, err
 	}
-	identity := setLifetime(certificate.Identity{ID: generateID(), Name: request.Name, Role: certificate.Role(token.Role)}, s.config.CertificateLifetime)
+	identity := setLifetime(certificate.Identity{ID: certificate.ID(randomid.GenerateSecure(64)), Name: request.Name, Role: certificate.Role(token.Role)}, s.config.CertificateLifetime)
 	revision := s.getRevision() // The certificate has this CA or a later one.
 	response, err := s.issueCertificate(identity, request.PublicKey)
 	record := buildCredentialRecord(identity)

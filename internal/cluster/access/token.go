@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -69,19 +70,13 @@ func (t Token) getAuthorityDigest() certificate.Fingerprint {
 	return certificate.Fingerprint(t.content.AuthorityFingerprint)
 }
 
-func generateID() certificate.ID {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // it never fails
-	return certificate.ID(max(binary.BigEndian.Uint64(random[:]), 1))
-}
-
 // generateToken returns a token without addresses, and its record.
 func generateToken(authority certificate.Authority, role certificate.Role, lifetime time.Duration) (*wire.JoinToken, *wire.AccessRecord, error) {
 	if lifetime < time.Second {
 		return nil, nil, fmt.Errorf("the lifetime of a token must be at least 1s, got %v", lifetime)
 	}
 	authorityDigest := authority.GetCertificateDigest()
-	token := &wire.JoinToken{Id: uint64(generateID()), Secret: make([]byte, tokenSecretLength), AuthorityFingerprint: authorityDigest[:], Role: string(role)}
+	token := &wire.JoinToken{Id: randomid.GenerateSecure(64), Secret: make([]byte, tokenSecretLength), AuthorityFingerprint: authorityDigest[:], Role: string(role)}
 	if fingerprint := authority.GetFingerprint(); fingerprint != authorityDigest {
 		token.ClusterFingerprint = fingerprint[:]
 	}

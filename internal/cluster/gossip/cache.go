@@ -4,11 +4,11 @@ import (
 	"context"
 	"iter"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/kv/routing"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -80,7 +80,7 @@ func New(config Config) *Cache {
 	d := &Cache{
 		config:          config,
 		nodeID:          config.Self.NodeId,
-		sessionID:       rand.Uint64() | 1,
+		sessionID:       randomid.Generate(),
 		topologySignal:  make(chan struct{}, 1),
 		addressSignal:   make(chan struct{}, 1),
 		lossSignal:      make(chan struct{}, 1),

@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -36,7 +36,7 @@ func (s *Store) Restore(restore *wire.Restore) error {
 	hasSameKind := previous != nil && previous.IsClone == restore.IsClone
 	switch {
 	case restore.RestoreId == 0:
-		restore.RestoreId = max(rand.Uint64(), 1)
+		restore.RestoreId = randomid.Generate()
 	case hasSameKind && restore.RestoreId == previous.RestoreId && isFenced:
 		return fmt.Errorf("the store was fenced after restore %016x, so it needs a new restore ID on every node: %s", restore.RestoreId, s.GetEvidence())
 	case hasSameKind && restore.RestoreId == previous.RestoreId:

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
@@ -33,7 +33,7 @@ func OpenStore(db *engine.Engine, fileSystem vfs.FS, directory string) (_ *Store
 	s := &Store{engine: db, fenceFile: fenceFile{fileSystem, directory}}
 	value, closer, err := db.Get([]byte(recordKey))
 	if errors.Is(err, engine.ErrNotFound) {
-		return s, true, s.saveRecord(&wire.NodeIdentity{NodeId: max(rand.Uint64(), 1)})
+		return s, true, s.saveRecord(&wire.NodeIdentity{NodeId: randomid.Generate()})
 	}
 	record := &wire.NodeIdentity{}
 	if err == nil {

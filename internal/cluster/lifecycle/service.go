@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/certificate"
@@ -56,7 +56,7 @@ type service struct {
 
 // RegisterHandlers makes the node serve the calls of an Operator.
 func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
-	s := &service{ServiceConfig: config, startID: rand.Uint64() | 1}
+	s := &service{ServiceConfig: config, startID: randomid.Generate()}
 	rpc.Handle(server, methodListNodes, s.handleListNodes)
 	rpc.Handle(server, methodSetMode, s.handleSetMode)
 	rpc.Handle(server, methodAssessNode, s.handleAssessNode)

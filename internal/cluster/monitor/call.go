@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
@@ -21,13 +20,6 @@ var (
 	MethodGetHealth        = rpc.Method{ID: 96, Name: "get node condition", Class: rpc.ClassRequest}
 	MethodMeasureActivity  = rpc.Method{ID: 97, Name: "measure activity", Class: rpc.ClassRequest, IsLongPoll: true, CallWeight: rpc.ReportCallWeight}
 )
-
-func callNode(ctx context.Context, client *rpc.Client, address string, method rpc.Method, request, response rpc.Message) error {
-	if _, err := client.Call(ctx, address, method, request, response, nil); err != nil {
-		return fmt.Errorf("node %s: %w", address, err)
-	}
-	return nil
-}
 
 // callNodes calls all addresses at once. The result has their order, and nil for a node that did not answer within timeout.
 func callNodes[T any, P interface {

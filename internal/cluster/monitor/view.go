@@ -24,7 +24,7 @@ func fetchView(ctx context.Context, client *rpc.Client, address string, request 
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	response := &wire.ClusterStatusResponse{}
-	return response, callNode(ctx, client, address, MethodGetClusterStatus, request, response)
+	return response, client.CallNode(ctx, address, MethodGetClusterStatus, request, response)
 }
 
 // CountUnavailableRanges returns Observation.UnavailableRangeCount by the gossip of the node at address alone.
@@ -56,7 +56,7 @@ func chooseReportingNode(ctx context.Context, client *rpc.Client, addresses []st
 	healthReports, results := make([]wire.NodeHealthResponse, len(addresses)), make([]chan error, len(addresses))
 	for index, address := range addresses {
 		results[index] = make(chan error, 1)
-		calls.Go(func() { results[index] <- callNode(ctx, client, address, MethodGetHealth, nil, &healthReports[index]) })
+		calls.Go(func() { results[index] <- client.CallNode(ctx, address, MethodGetHealth, nil, &healthReports[index]) })
 	}
 
 	const maxListedErrorCount = 5

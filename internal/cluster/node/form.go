@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/atomicfile"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
-	"github.com/nereidfs/nereid/internal/base/config"
 	"github.com/nereidfs/nereid/internal/cluster/capacity"
 )
 
@@ -40,7 +40,7 @@ func RequestFormation(dataDirectory string, nodeCount int, code ErasureCode) err
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
 		return fmt.Errorf("%w; run the command as root, or pass --data-directory", err)
 	}
-	return config.ReplaceFile(filepath.Join(dataDirectory, formationFileName), fmt.Appendf(nil, "%d %s", nodeCount, code), 0o600)
+	return atomicfile.Replace(filepath.Join(dataDirectory, formationFileName), fmt.Appendf(nil, "%d %s", nodeCount, code), 0o600)
 }
 
 // formCluster carries out a RequestFormation. It takes every node that has joined,

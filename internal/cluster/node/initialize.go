@@ -59,7 +59,7 @@ func InitializeWithLayout(ctx context.Context, client *rpc.Client, addresses []s
 	}
 
 	install := func(ctx context.Context, index int) error {
-		return callNode(ctx, client, addresses[index], methodInstallCluster, &wire.InstallClusterRequest{Membership: membership}, nil)
+		return callWithTimeout(ctx, client, addresses[index], methodInstallCluster, &wire.InstallClusterRequest{Membership: membership}, nil)
 	}
 	// Of two concurrent calls with different layouts, only one gets past the node with the lowest ID.
 	lowest := slices.MinFunc(descriptions, func(a, b *wire.DescribeNodeResponse) int { return compareNodeIDs(a.Node, b.Node) })

@@ -17,7 +17,7 @@ var methodCollectUsage = rpc.Method{ID: 120, Name: "collect usage", Class: rpc.C
 func (i *instance) runQuotaCoordinator(m *services) {
 	collectUsage := func(ctx context.Context, address string, request *wire.CollectUsageRequest) (*wire.CollectUsageResponse, error) {
 		response := &wire.CollectUsageResponse{}
-		if err := callNode(ctx, i.client, address, methodCollectUsage, request, response); err != nil {
+		if err := callWithTimeout(ctx, i.client, address, methodCollectUsage, request, response); err != nil {
 			return nil, err
 		}
 		return response, nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -22,12 +23,14 @@ const (
 	// repairTimeout is how long read errors may last before the node gives its store up.
 	repairTimeout = 15 * time.Second
 	// Each failure within stableDuration of the previous one doubles the delay of the next repair.
-	minRepairDelay = 250 * time.Millisecond
-	maxRepairDelay = 16 * time.Second
 	stableDuration = time.Minute
+	// maxTargetedRepairCount repairs read only the table that has failed. Later ones read every table.
+	maxTargetedRepairCount = 4
 	// maxSeedCount is the number of peers that a stopped node asks for the routes.
 	maxSeedCount = 8
 )
+
+var repairBackoff = backoff.Exponential{Initial: 250 * time.Millisecond, Max: 16 * time.Second}
 
 // isStoreFailure reports whether failure leads to a repair, a fence, or a new store and a new node ID.
 func isStoreFailure(failure error) bool {
@@ -38,18 +41,27 @@ func isStoreFailure(failure error) bool {
 // stopped meanwhile, so it neither leads nor answers from a disk that fails.
 type storeRepairer struct {
 	config Config
-	// delay precedes the next attempt. startTime is that of the last instance.
-	delay     time.Duration
+	// repairCount is the number of repairs since an instance last ran for stableDuration.
+	repairCount int
+	// startTime is when the last instance started.
 	startTime time.Time
+}
+
+// getDelay returns the delay before the next attempt.
+func (r *storeRepairer) getDelay() time.Duration {
+	if r.repairCount == 0 {
+		return 0
+	}
+	return repairBackoff.GetDelay(r.repairCount - 1)
 }
 
 // restartInstance repeats its attempts until an instance runs or ctx ends.
 func (r *storeRepairer) restartInstance(ctx context.Context, failure error) (*instance, error) {
 	if time.Since(r.startTime) > stableDuration {
-		r.delay = 0
+		r.repairCount = 0
 	}
 	defer func() { r.startTime = time.Now() }()
-	for deadline := time.Now().Add(repairTimeout); clock.Sleep(ctx, r.delay); {
+	for deadline := time.Now().Add(repairTimeout); clock.Sleep(ctx, r.getDelay()); {
 		// The attempt comes last, so that a disk which has recovered meanwhile is kept.
 		var isReplaceable bool
 		if time.Now().After(deadline) && errors.Is(failure, engine.ErrCorrupt) {
@@ -81,10 +93,10 @@ func (r *storeRepairer) attemptRestart(failure error) (*instance, error) {
 	}
 	r.config.Logger.Warn("repairing the store", "cause", failure.Error())
 	cause := failure
-	if r.delay > 4*minRepairDelay {
+	if r.repairCount >= maxTargetedRepairCount {
 		cause = nil // Reading every table is slow, but spares a restart for each damaged one.
 	}
-	r.delay = min(max(2*r.delay, minRepairDelay), maxRepairDelay)
+	r.repairCount++
 	if err := engine.Repair(buildEngineConfig(r.config), cause); err != nil {
 		return nil, repairError{err, failure}
 	}

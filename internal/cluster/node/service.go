@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -80,16 +79,13 @@ func (i *instance) handleGetClusterStatus(_ context.Context, request *wire.Clust
 	return response, nil, nil
 }
 
-func callNode(ctx context.Context, client *rpc.Client, address string, method rpc.Method, request, response rpc.Message) error {
+func callWithTimeout(ctx context.Context, client *rpc.Client, address string, method rpc.Method, request, response rpc.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if _, err := client.Call(ctx, address, method, request, response, nil); err != nil {
-		return fmt.Errorf("node %s: %w", address, err)
-	}
-	return nil
+	return client.CallNode(ctx, address, method, request, response)
 }
 
 func describeNode(ctx context.Context, client *rpc.Client, address string) (*wire.DescribeNodeResponse, error) {
 	response := &wire.DescribeNodeResponse{}
-	return response, callNode(ctx, client, address, methodDescribeNode, &wire.DescribeNodeRequest{}, response)
+	return response, callWithTimeout(ctx, client, address, methodDescribeNode, &wire.DescribeNodeRequest{}, response)
 }

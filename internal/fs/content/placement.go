@@ -8,6 +8,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -137,7 +138,7 @@ func (p *stripePlacer) drawLocation(ctx context.Context, request placementReques
 	}
 	for drawCount, healthyCount := 0, 0; drawCount < maxDrawCount && healthyCount < requiredCount; drawCount++ {
 		index := firstIndex + rand.Int64N(firstIndex)
-		drawn := location{newRandomID(), (index - request.intent.SourceOffset/schema.StripeSize) * schema.StripeSize}
+		drawn := location{randomid.Generate(), (index - request.intent.SourceOffset/schema.StripeSize) * schema.StripeSize}
 		rating, err := p.rateLocation(ctx, request, drawn)
 		if err != nil || !rating.isHealthy {
 			continue

@@ -3,6 +3,7 @@ package content
 import (
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -26,7 +27,7 @@ func (a *SourceAllocator) allocateAt(offset, length int64) *wire.Extent {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.sourceID == 0 || offset < a.endOffset || a.allocationCount == maxSourceAllocationCount {
-		a.sourceID, a.allocationCount = newRandomID(), 0
+		a.sourceID, a.allocationCount = randomid.Generate(), 0
 	}
 	a.allocationCount++
 	a.endOffset = offset + length

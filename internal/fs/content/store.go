@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
 
@@ -138,11 +137,6 @@ func (s *Store) GetReadCacheStatistics() bytecache.Statistics {
 
 // GetFetchedBytes returns the bytes of chunks that the store has received.
 func (s *Store) GetFetchedBytes() int64 { return s.fetchedBytes.Load() }
-
-// newRandomID returns a non-zero ID. The runtime seeds the generator from the operating system.
-func newRandomID() uint64 {
-	return max(rand.Uint64(), 1)
-}
 
 // ValidateSpan checks that [offset, offset+length) can be part of a file.
 func ValidateSpan(offset, length int64) error {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -312,7 +313,7 @@ func (t *Transaction) chooseLayer(offset, endOffset int64) *layer {
 		index--
 	}
 	if index == len(t.layers) {
-		t.layers = append(t.layers, &layer{sourceID: newRandomID()})
+		t.layers = append(t.layers, &layer{sourceID: randomid.Generate()})
 	}
 	return t.layers[index]
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -18,10 +19,12 @@ import (
 const (
 	// maxRangeConcurrency bounds the pages in memory, of up to 16 MiB each.
 	maxRangeConcurrency = 64
-	// The delay before a new snapshot doubles from minRestartDelay. Up to maxRestartDelay, the sum exceeds
-	// the minute in which deletions return their space.
-	minRestartDelay, maxRestartDelay = time.Second, 64 * time.Second
+	// maxRestartCount delays of restartBackoff exceed the minute in which deletions return their space.
+	maxRestartCount = 7
 )
+
+// restartBackoff gives the delays before a check starts again with a new read snapshot.
+var restartBackoff = backoff.Exponential{Initial: time.Second, Max: 64 * time.Second}
 
 // Config selects the cluster and the depth of a check.
 type Config struct {
@@ -85,12 +88,12 @@ func Check(ctx context.Context, config Config) (*Report, error) {
 
 // runCheck repeats checkSnapshot if its snapshot expires. A full node ends a snapshot for a deletion, whose space the next one can use.
 func runCheck(ctx context.Context, config Config, finish func(context.Context, *checker) error) (*Report, error) {
-	for delay := minRestartDelay; ; delay *= 2 {
+	for restartCount := 0; ; restartCount++ {
 		report, err := checkSnapshot(ctx, config, finish)
 		if !errors.Is(err, kvclient.ErrSnapshotExpired) {
 			return report, err
 		}
-		if delay > maxRestartDelay || !clock.Sleep(ctx, delay) {
+		if restartCount == maxRestartCount || !clock.Sleep(ctx, restartBackoff.GetDelay(restartCount)) {
 			return report, fmt.Errorf("%w (a snapshot ends after a minute without contact, or when deletions need its space on a full node)", err)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/base/atomicfile"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
 )
@@ -51,7 +51,7 @@ func followSymlinks(path string) string {
 			break
 		}
 		if !filepath.IsAbs(target) {
-			target = config.GetSiblingPath(path, target)
+			target = atomicfile.GetSiblingPath(path, target)
 		}
 		path = target
 	}

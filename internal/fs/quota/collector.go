@@ -47,12 +47,12 @@ func (c *collector) startRound(ctx context.Context, inodeCount int64) {
 	for _, address := range addresses {
 		if request := requests[address]; request != nil {
 			c.isCalled[address] = true
-			c.calls.Go(func() { c.callNode(ctx, address, request) })
+			c.calls.Go(func() { c.collectNodeUsage(ctx, address, request) })
 		}
 	}
 }
 
-func (c *collector) callNode(ctx context.Context, address string, request *wire.CollectUsageRequest) {
+func (c *collector) collectNodeUsage(ctx context.Context, address string, request *wire.CollectUsageRequest) {
 	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
 	defer cancel()
 	response, _ := c.nodes.CollectUsage(ctx, address, request) // The next round repeats a failed call.

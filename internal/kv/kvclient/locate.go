@@ -23,7 +23,7 @@ const (
 	preferredNodeLifetime = time.Minute
 )
 
-// preferredNode is the node that callAnyNode tries first. With a random node for each
+// preferredNode is the node that callPreferredNode tries first. With a random node for each
 // call, a client of a large cluster would make a handshake for most of them.
 type preferredNode struct {
 	address string
@@ -33,7 +33,7 @@ type preferredNode struct {
 // GetSpace returns the space counters of the cluster.
 func (c *Client) GetSpace(ctx context.Context) (*wire.SpaceResponse, error) {
 	response := &wire.SpaceResponse{}
-	return response, c.callAnyNode(ctx, MethodGetSpace, &wire.SpaceRequest{}, response)
+	return response, c.callPreferredNode(ctx, MethodGetSpace, &wire.SpaceRequest{}, response)
 }
 
 // ListRoutes returns the routes that a node knows, in group order.
@@ -42,7 +42,7 @@ func (c *Client) ListRoutes(ctx context.Context) ([]*wire.Route, error) {
 	for firstGroup := uint64(0); ; {
 		response := &wire.LocateResponse{}
 		request := &wire.LocateRequest{FirstGroup: firstGroup, RouteLimit: locateRouteLimit}
-		if err := c.callAnyNode(ctx, MethodLocate, request, response); err != nil {
+		if err := c.callPreferredNode(ctx, MethodLocate, request, response); err != nil {
 			return nil, err
 		}
 		c.cacheLocations(response)
@@ -102,7 +102,7 @@ func (c *Client) fetchRoutes(ctx context.Context, group uint64, routeLimit uint3
 		if known := c.routes.Find(group).GetRange(); known.GetRecoveryNumber() > 0 {
 			request.RecoveredRange = known
 		}
-		err := c.callNode(ctx, chooseAddress(), MethodLocate, request, response)
+		err := c.callAddress(ctx, chooseAddress(), MethodLocate, request, response)
 		if err == nil {
 			c.cacheLocations(response)
 		}
@@ -160,8 +160,8 @@ func (c *Client) getAddress(nodeID uint64) (string, bool) {
 	return address.(string), true
 }
 
-// callAnyNode retries a request that every node can answer.
-func (c *Client) callAnyNode(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
+// callPreferredNode retries a request that every node can answer.
+func (c *Client) callPreferredNode(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	for retry := (retryState{}); ; {
@@ -173,7 +173,7 @@ func (c *Client) callAnyNode(ctx context.Context, method rpc.Method, request, re
 			chosen = &preferredNode{c.drawAddress(), time.Now().Add(preferredNodeLifetime)}
 			c.preferredNode.Store(chosen)
 		}
-		err := c.callNode(ctx, chosen.address, method, request, response)
+		err := c.callAddress(ctx, chosen.address, method, request, response)
 		if err == nil {
 			return nil
 		}
@@ -196,12 +196,9 @@ func (c *Client) drawAddress() string {
 	return addresses[max(0, slices.IndexFunc(addresses, c.rpc.IsReachable))]
 }
 
-func (c *Client) callNode(ctx context.Context, address string, method rpc.Method, request, response rpc.Message) error {
+func (c *Client) callAddress(ctx context.Context, address string, method rpc.Method, request, response rpc.Message) error {
 	if address == "" {
 		return errors.New("no node address is configured")
 	}
-	if _, err := c.rpc.Call(ctx, address, method, request, response, nil); err != nil {
-		return fmt.Errorf("node %s: %w", address, err)
-	}
-	return nil
+	return c.rpc.CallNode(ctx, address, method, request, response)
 }

@@ -1,6 +1,10 @@
 package kvclient
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/nereidfs/nereid/internal/base/randomid"
+)
 
 // ownerMask selects the bits of an ID that come from Config.OwnerID. Of two owners,
 // one pair in 16 million shares them, and 40 random bits separate the IDs of one owner.
@@ -14,7 +18,7 @@ func (c *Client) IsReadOnly() bool { return c.ownerID != 0 }
 
 func generateID(ownerID uint64) uint64 {
 	if ownerID == 0 {
-		return max(rand.Uint64(), 1)
+		return randomid.Generate()
 	}
 	return ownerID&ownerMask | max(rand.Uint64()&^ownerMask, 1)
 }

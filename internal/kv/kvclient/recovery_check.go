@@ -69,7 +69,7 @@ func (c *recoveryCheck) askMembers(ctx context.Context) error {
 		go func() {
 			address, _ := c.router.GetAddress(request.NodeId)
 			response := &wire.DescribeReplicasResponse{}
-			err := c.router.client.callNode(ctx, address, MethodDescribeReplicas, request, response)
+			err := c.router.client.callAddress(ctx, address, MethodDescribeReplicas, request, response)
 			reports <- replicaReport{request.NodeId, response.Routes, err}
 		}()
 	}

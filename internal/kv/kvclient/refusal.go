@@ -19,5 +19,5 @@ var MethodReportRefusal = rpc.Method{ID: 98, Name: "report refused write", Class
 func (c *Client) ReportRefusal(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, refusalReportTimeout)
 	defer cancel()
-	_ = c.callAnyNode(ctx, MethodReportRefusal, &wire.SpaceRequest{}, nil) // Only the monitoring depends on it.
+	_ = c.callPreferredNode(ctx, MethodReportRefusal, &wire.SpaceRequest{}, nil) // Only the monitoring depends on it.
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -46,14 +47,15 @@ func (c *Client) GetPressure(nodeID uint64) *wire.Pressure {
 func (c *Client) cancelIfSlowFollower(ctx context.Context, nodeID, group uint64) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(followerTimeout, func() {
-		for interval := routeCheckInterval; ; interval = min(2*interval, slowPeriod) {
+		intervals := backoff.Exponential{Initial: routeCheckInterval, Max: slowPeriod}
+		for checkCount := 0; ; checkCount++ {
 			leaderNodeID := c.routes.Find(group).GetLeaderNodeId()
 			hasIdleLeader := leaderNodeID != 0 && leaderNodeID != nodeID && !c.GetPressure(leaderNodeID).IsSaturated()
 			if address, _ := c.getAddress(nodeID); hasIdleLeader && !c.isDelayedByOwnLink(nodeID) && !c.rpc.IsQueued(ctx, address) {
 				c.markSlow(nodeID)
 				cancel()
 			}
-			if !clock.Sleep(ctx, interval) {
+			if !clock.Sleep(ctx, intervals.GetDelay(checkCount)) {
 				return
 			}
 			// After a failure the cached route is still the best one.

@@ -22,7 +22,7 @@ func (c *Client) FetchClock(ctx context.Context) (*wire.RangeResponse, error) {
 	address, response := c.drawAddress(), &wire.RangeResponse{}
 	ctx, cancel := context.WithTimeout(ctx, clockFetchTimeout.Scale(c.rpc.GetDelay(address)))
 	defer cancel()
-	if err := c.callNode(ctx, address, MethodExecute, &wire.RangeRequest{}, response); err != nil {
+	if err := c.callAddress(ctx, address, MethodExecute, &wire.RangeRequest{}, response); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -37,7 +37,7 @@ func (c *Client) refreshTimestamp(ctx context.Context) error {
 			return err
 		}
 		response := &wire.RangeResponse{}
-		if err := c.callAnyNode(ctx, MethodExecute, &wire.RangeRequest{}, response); err != nil {
+		if err := c.callPreferredNode(ctx, MethodExecute, &wire.RangeRequest{}, response); err != nil {
 			return err
 		}
 		if response.Error == nil {

@@ -1,13 +1,13 @@
 package replication
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -25,13 +25,6 @@ const (
 	// counterWriteInterval bounds the age of a peer's counter that a crash loses.
 	counterWriteInterval = 100 * time.Millisecond
 )
-
-// generateID returns a random number in [1, 1<<63).
-func generateID() uint64 {
-	var id [8]byte
-	rand.Read(id[:])
-	return max(binary.BigEndian.Uint64(id[:])>>1, 1)
-}
 
 func encodeCounterKey(prefix string, id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(prefix), id)
@@ -71,7 +64,7 @@ func beginIncarnation(db *engine.Engine, records map[uint64]*storedReplica) (*in
 		return nil, err
 	}
 	last := findLastCounter(previous, records)
-	incarnations := &incarnationTable{previous: previous, first: &wire.WriteCounter{Incarnation: generateID(), Value: last.Value + 1}}
+	incarnations := &incarnationTable{previous: previous, first: &wire.WriteCounter{Incarnation: randomid.GenerateSecure(idBitCount), Value: last.Value + 1}}
 	return incarnations, db.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
 		for _, counter := range []*wire.WriteCounter{last, incarnations.first} {
 			if counter.Incarnation == 0 {

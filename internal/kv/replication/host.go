@@ -26,6 +26,9 @@ const (
 	maxGatedBytes      = 32 << 20
 )
 
+// idBitCount is the length of a random ID. An incarnation must be below 1<<63, because liveness.Link counts up from it.
+const idBitCount = 63
+
 // Host runs all replicas of one node.
 type Host struct {
 	config Config

@@ -82,7 +82,7 @@ func (h *Host) measureRoundTrip(isPadded bool) time.Duration {
 	defer cancel()
 	for _, p := range peers {
 		calls.Go(func() {
-			isSlowOrAnswered <- h.callNode(ctx, p.nodeID, methodProbeLink, newLinkProbe(isPadded), nil) == nil || ctx.Err() != nil
+			isSlowOrAnswered <- h.callPeer(ctx, p.nodeID, methodProbeLink, newLinkProbe(isPadded), nil) == nil || ctx.Err() != nil
 		})
 	}
 	resultCount := 0

@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -69,7 +70,7 @@ func (m *Merger) MergeRanges(ctx context.Context, boundary uint64) error {
 		return err
 	}
 	final, successor := cloneForChange(left), left.CloneVT()
-	successor.RangeId, successor.LastGroup, successor.Generation = generateID(), right.LastGroup, max(final.Generation, frozen.Generation)+1
+	successor.RangeId, successor.LastGroup, successor.Generation = randomid.GenerateSecure(idBitCount), right.LastGroup, max(final.Generation, frozen.Generation)+1
 	final.Merge = &wire.RangeMerge{LeftGeneration: left.Generation, Successor: successor}
 	if err := proposeDescriptor(ctx, leftReplica, final); err != nil {
 		return err
@@ -103,7 +104,7 @@ func (m *Merger) confirmDescriptor(ctx context.Context, descriptor *wire.RangeDe
 	defer cancel()
 	return errors.Join(concurrent.Map(descriptor.Replicas, len(descriptor.Replicas), func(member *wire.ReplicaDescriptor) error {
 		request := &wire.ReplicaPosition{NodeId: member.NodeId, Range: descriptor}
-		if err := m.host.callNode(ctx, member.NodeId, methodConfirmDescriptor, request, nil); err != nil {
+		if err := m.host.callPeer(ctx, member.NodeId, methodConfirmDescriptor, request, nil); err != nil {
 			return fmt.Errorf("node %x has not confirmed generation %d of range %x: %w", member.NodeId, descriptor.Generation, descriptor.RangeId, err)
 		}
 		return nil

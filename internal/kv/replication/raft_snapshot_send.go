@@ -14,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -97,7 +98,7 @@ func (s *raftSnapshotSender) sendSnapshot(ctx context.Context, r *Replica, l *le
 	}
 	s.addSource(source)
 	defer s.closeSource(source)
-	return h.callNode(ctx, source.offer.Message.ToNodeId, methodOfferSnapshot, source.offer, nil)
+	return h.callPeer(ctx, source.offer.Message.ToNodeId, methodOfferSnapshot, source.offer, nil)
 }
 
 func captureSnapshot(r *Replica, l *leaderState, replicaID uint64) (*raftSnapshotSource, error) {
@@ -115,7 +116,7 @@ func captureSnapshot(r *Replica, l *leaderState, replicaID uint64) (*raftSnapsho
 	message.Range, message.TruncatedIndex = r.GetDescriptor(), r.log.GetTruncatedIndex()
 	l.getMember(replicaID).snapshotIndex = r.applier.index
 	return &raftSnapshotSource{
-		offer: &wire.RaftSnapshotOffer{Message: message, SnapshotId: generateID(), State: r.applier.encodedState},
+		offer: &wire.RaftSnapshotOffer{Message: message, SnapshotId: randomid.GenerateSecure(idBitCount), State: r.applier.encodedState},
 		rows:  r.host.config.Engine.NewSnapshot(),
 	}, nil
 }

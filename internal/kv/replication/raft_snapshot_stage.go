@@ -19,7 +19,7 @@ func (s *raftSnapshotReceiver) fetchPage(ctx context.Context, nodeID uint64, req
 	ctx, responseProgress := rpc.WithProgress(ctx)
 	defer clock.BeginQueueWait(ctx, responseProgress.GetLastTime)()
 	page := &wire.RaftSnapshotPage{}
-	return page, s.host.callNode(ctx, nodeID, methodFetchSnapshotPage, request, page)
+	return page, s.host.callPeer(ctx, nodeID, methodFetchSnapshotPage, request, page)
 }
 
 // stageSnapshot copies the rows of offer under recordStagedRow, a page at a time. It adds their size to byteCount and to s.stagedBytes.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -108,7 +109,7 @@ func (h *Host) stopOnError(err error) error {
 func (h *Host) buildRecoveredRanges(step *wire.RecoveryStep, skippedCommands [][]byte, listCommands func(*wire.RangeDescriptor) ([][]byte, error)) (ranges []recoveredRange, err error) {
 	for index, bounds := range step.Ranges {
 		descriptor := &wire.RangeDescriptor{
-			RangeId: generateID(), FirstGroup: bounds.FirstGroup, LastGroup: bounds.LastGroup, Generation: bounds.Generation,
+			RangeId: randomid.GenerateSecure(idBitCount), FirstGroup: bounds.FirstGroup, LastGroup: bounds.LastGroup, Generation: bounds.Generation,
 			Replicas: []*wire.ReplicaDescriptor{{ReplicaId: soleReplicaID, NodeId: h.config.NodeID}}, NextReplicaId: soleReplicaID + 1,
 		}
 		if bounds.FirstGroup > bounds.LastGroup || index > 0 && bounds.FirstGroup <= step.Ranges[index-1].LastGroup ||

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -22,7 +23,7 @@ func (r *Replica) Split(ctx context.Context, firstGroupOfRight uint64) error {
 	}
 	left, right := cloneForChange(current), cloneForChange(current)
 	left.LastGroup = firstGroupOfRight - 1
-	right.RangeId, right.FirstGroup = generateID(), firstGroupOfRight
+	right.RangeId, right.FirstGroup = randomid.GenerateSecure(idBitCount), firstGroupOfRight
 	entry, err := raftlog.NewEntry(&wire.RaftEntryHeader{Range: left, RightRange: right}, nil)
 	if err != nil {
 		return err

@@ -201,7 +201,7 @@ func (r *Replica) convertToWire(message *raftpb.Message) *wire.RaftMessage {
 	return converted
 }
 
-func (h *Host) callNode(ctx context.Context, nodeID uint64, method rpc.Method, request, response rpc.Message) error {
+func (h *Host) callPeer(ctx context.Context, nodeID uint64, method rpc.Method, request, response rpc.Message) error {
 	address, isKnown := h.config.ResolveAddress(nodeID)
 	if !isKnown {
 		return fmt.Errorf("node %x has no known address", nodeID)

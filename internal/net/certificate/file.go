@@ -7,12 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"syscall"
 
-	"github.com/google/renameio/v2"
-
-	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/base/atomicfile"
 )
 
 const (
@@ -116,13 +112,13 @@ func encodeKeyPair(certificate *x509.Certificate, key crypto.PrivateKey) ([]byte
 // Save replaces the file at path atomically. A new file has mode 0600. An existing
 // one keeps its owner, group and mode, with which an administrator may have shared it.
 func (c *Credential) Save(path string) error {
-	if err := c.replaceFile(path); err != nil {
+	if err := c.writeFile(path); err != nil {
 		return fmt.Errorf("save the credential to %s: %w", path, err)
 	}
 	return nil
 }
 
-func (c *Credential) replaceFile(path string) error {
+func (c *Credential) writeFile(path string) error {
 	pair := c.current.Load()
 	ownBlocks, ownErr := encodeKeyPair(pair.Leaf, pair.PrivateKey)
 	authorityBlocks, authorityErr := encodeKeyPair(pair.authority.Certificate, pair.authority.Key)
@@ -132,22 +128,5 @@ func (c *Credential) replaceFile(path string) error {
 	if former := pair.authority.Former; former != nil {
 		authorityBlocks = append(authorityBlocks, encodeCertificate(former)...)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer file.Cleanup() //nolint:errcheck // it only removes the temporary file after another error
-	if info, err := os.Stat(path); err == nil {
-		status := info.Sys().(*syscall.Stat_t)
-		if err := errors.Join(file.Chown(int(status.Uid), int(status.Gid)), file.Chmod(info.Mode()&^otherUsersMask)); err != nil {
-			return err
-		}
-	}
-	if _, err := file.Write(append(ownBlocks, authorityBlocks...)); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return config.SyncParent(path)
+	return atomicfile.ReplaceSecret(path, append(ownBlocks, authorityBlocks...), otherUsersMask)
 }

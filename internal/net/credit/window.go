@@ -1,6 +1,10 @@
 package credit
 
-import "time"
+import (
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/backoff"
+)
 
 const (
 	// TargetDelay is the time from a grant until its bytes are stored that the window aims for.
@@ -63,5 +67,5 @@ func (w *window) setSize(byteCount int64) {
 // getLifetime grows while credits expire without any delivery, because the node's own link may be the cause.
 func (w *window) getLifetime() time.Duration {
 	backoffCount := min(w.expiredBytes/w.byteCount, maxBackoffCount)
-	return min(max(lifetimeFactor*w.averageDeliveryTime, MinLifetime)<<backoffCount, maxLifetime)
+	return backoff.Exponential{Initial: max(lifetimeFactor*w.averageDeliveryTime, MinLifetime), Max: maxLifetime}.GetDelay(int(backoffCount))
 }

@@ -2,12 +2,12 @@ package flowcontrol
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/randomid"
 	"github.com/nereidfs/nereid/internal/net/credit"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -47,7 +47,7 @@ type account struct {
 
 // NewSender returns a sender without allowances. It records the pressure that nodes report in pressures.
 func NewSender(client *rpc.Client, pressures *PressureCache) *Sender {
-	return &Sender{pressures: pressures, client: client, id: rand.Uint64() | 1, accounts: map[string]*account{}}
+	return &Sender{pressures: pressures, client: client, id: randomid.Generate(), accounts: map[string]*account{}}
 }
 
 // Request describes the bytes of one transfer.

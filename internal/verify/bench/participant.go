@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
@@ -51,13 +52,14 @@ func (p Participant) validate() error {
 func (p Participant) waitForAnyFile(ctx context.Context, paths ...string) (string, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, p.Timeout, fmt.Errorf("timeout after %v", p.Timeout))
 	defer cancel()
-	for interval := minimumPollInterval; ; interval = min(2*interval, maximumPollInterval) {
+	intervals := backoff.Exponential{Initial: minimumPollInterval, Max: maximumPollInterval}
+	for pollCount := 0; ; pollCount++ {
 		for _, path := range paths {
 			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 				return path, err
 			}
 		}
-		if !clock.Sleep(ctx, interval) {
+		if !clock.Sleep(ctx, intervals.GetDelay(pollCount)) {
 			return "", fmt.Errorf("wait for another participant to create %s: %w", paths[0], context.Cause(ctx))
 		}
 	}
