@@ -24,7 +24,7 @@ type Config struct {
 	// CredentialPath is the file that 'nereid join' wrote. The client renews the certificate in it.
 	CredentialPath string
 	// KnownNodesPath is optional. The client records the current nodes in this file, and
-	// finds the cluster through them after those in Addresses have been replaced.
+	// finds the cluster through them after the nodes in Addresses have been replaced.
 	KnownNodesPath string
 	// Timeout bounds each request to the cluster, retries included. Zero selects 25 seconds.
 	Timeout time.Duration

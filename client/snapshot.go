@@ -10,7 +10,7 @@ import (
 )
 
 // Snapshot is the whole filesystem at one instant, as 'nereid snapshot create' has recorded it. Its methods are
-// those of Client that change nothing, and check the permissions of that instant. After the deletion of the snapshot,
+// the methods of Client that change nothing, and check the permissions of that instant. After the deletion of the snapshot,
 // they give [syscall.ESTALE]. It holds no resources, and is safe for concurrent use.
 type Snapshot struct {
 	client   *Client

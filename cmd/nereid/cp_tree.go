@@ -84,7 +84,8 @@ func runTreeCopy(ctx context.Context, options copyOptions, source, destination l
 	}
 	defer input.Close()
 	output, err := openLocation(destination, cluster.OpenDestination)
-	if err == nil && (namesParent(destination.path) || output.IsDirectory() && !input.IsDirectory()) && !namesParent(path.Base(source.path)) {
+	copiesIntoDirectory := err == nil && (namesParent(destination.path) || output.IsDirectory() && !input.IsDirectory())
+	if copiesIntoDirectory && !namesParent(path.Base(source.path)) {
 		output.Close()
 		destination.path = strings.TrimRight(destination.path, "/") + "/" + path.Base(source.path)
 		output, err = openLocation(destination, cluster.OpenDestination)

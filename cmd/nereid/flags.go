@@ -76,7 +76,7 @@ func (o *connectionOptions) connectClient(ctx context.Context) (*client.Client, 
 	return client.Connect(ctx, clientConfig)
 }
 
-// openSession is connectClient for a command that needs package fs. The credentials are those of the process.
+// openSession is connectClient for a command that needs package fs. The credentials are the credentials of the process.
 func (o *connectionOptions) openSession(ctx context.Context) (*connection.Connection, fs.Credentials, error) {
 	clientConfig, configErr := o.loadConfig()
 	credentials, err := fs.GetProcessCredentials()

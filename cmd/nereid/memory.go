@@ -52,7 +52,7 @@ func updateMemoryLimit(targetBytes int64, earlierLiveBytes ...int64) {
 	metrics.Read(samples)
 	recentLiveBytes := append([]int64{int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())}, earlierLiveBytes...)
 	liveBytes := slices.Min(recentLiveBytes)
-	// The limit also covers the runtime's metadata and the free slots of partly used spans. Those can exceed half of liveBytes.
+	// The limit also covers the runtime's metadata and the free slots of partly used spans. The metadata and the slots can exceed half of liveBytes.
 	overheadBytes := int64(samples[len(samples)-1].Value.Uint64())
 	for _, sample := range samples[1 : len(samples)-1] {
 		overheadBytes -= int64(sample.Value.Uint64())

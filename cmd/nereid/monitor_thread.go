@@ -11,7 +11,7 @@ import (
 const (
 	// monitorTimerSlack is how much the kernel may lengthen each sleep of the Go runtime's monitor thread.
 	monitorTimerSlack = time.Millisecond
-	// defaultTimerSlack is that of the kernel.
+	// defaultTimerSlack is the default of the kernel.
 	defaultTimerSlack = 50 * time.Microsecond
 	// timerSlackInterval bounds the time for which a thread that the monitor has created keeps the monitor's slack.
 	timerSlackInterval = 2 * time.Second
@@ -24,7 +24,7 @@ const (
 // A mount must not call this, because its idle readers block in system calls. See journal/design/large-write-cpu.md.
 func relaxMonitorThread() {
 	go func() {
-		// The kernel requires CAP_SYS_NICE. Any other error is that of a thread that has exited.
+		// The kernel requires CAP_SYS_NICE. Any other error is the error of a thread that has exited.
 		for !errors.Is(assignTimerSlacks(), fs.ErrPermission) {
 			time.Sleep(timerSlackInterval)
 		}
@@ -46,7 +46,7 @@ func assignTimerSlacks() error {
 	return err
 }
 
-// listThreadIDs returns those of the process in order of creation, which os.ReadDir would not keep.
+// listThreadIDs returns the threads of the process in order of creation, which os.ReadDir would not keep.
 func listThreadIDs() ([]string, error) {
 	directory, err := os.Open("/proc/self/task")
 	if err != nil {

@@ -33,7 +33,9 @@ func newSnapshotDiffCommand() *cobra.Command {
 the root.` + pathHelp,
 		Args: cobra.RangeArgs(2, 3),
 		PreRunE: func(*cobra.Command, []string) error {
-			if selection := options.fileSelection; selection != "changed" && selection != "removed" && (selection != "" || options.usesNullByte || options.isForRclone) {
+			selection := options.fileSelection
+			listsFiles := selection != "" || options.usesNullByte || options.isForRclone
+			if listsFiles && selection != "changed" && selection != "removed" {
 				return fmt.Errorf("--files is %q, expected changed or removed", selection)
 			}
 			return nil
@@ -129,7 +131,7 @@ func encodeForRclone(paths []string) (encodedPaths []string, _ error) {
 	return encodedPaths, errors.Join(pathErrors...)
 }
 
-// changeInfo has the bytes of a path too if that is not UTF-8, which a JSON string cannot hold.
+// changeInfo has the bytes of a path too if the path is not UTF-8, which a JSON string cannot hold.
 type changeInfo struct {
 	Kind         snapshotdiff.Kind `json:"kind"`
 	Type         string            `json:"type"`

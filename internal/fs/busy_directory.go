@@ -46,7 +46,7 @@ func (d *busyDirectoryDetector) isBusy(parent uint64) bool {
 	return isBurst || d.router.IsLocalityBusy(parent)
 }
 
-// choosePrefix returns the locality prefix of parent or, if that is busy, a random one whose range has a reachable leader.
+// choosePrefix returns the locality prefix of parent or, if parent is busy, a random one whose range has a reachable leader.
 func (d *busyDirectoryDetector) choosePrefix(ctx context.Context, parent uint64) uint16 {
 	if d.isBusy(parent) {
 		ctx, cancel := context.WithTimeout(ctx, spaceCheckTimeout)

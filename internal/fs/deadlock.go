@@ -3,7 +3,7 @@ package fs
 // A process that waits for a record lock while it holds another stores a wait record in the group of its session.
 // It then searches the lock tables and the older records for a cycle, so that only the youngest wait of a cycle fails.
 //
-// A record can outlive its wait. The searcher therefore deletes those of a cycle, in a transaction that also
+// A record can outlive its wait. The searcher therefore deletes the records of a cycle, in a transaction that also
 // confirms the tables. Only a call that is still waiting stores its record again, so if all of them return,
 // the cycle existed at that commit. See journal/bugs/k35-deadlocks-of-record-locks.md.
 
@@ -92,7 +92,7 @@ type deadlockDetection struct {
 // suspendedDetection has a new address after each interruption.
 type suspendedDetection struct{ *deadlockDetection }
 
-// resumeDetection returns the detection of the same call if that has just been interrupted, or a new one. endCall must follow.
+// resumeDetection returns the detection of the same call if the call has just been interrupted, or a new one. endCall must follow.
 func (file *File) resumeDetection(lock Lock) *deadlockDetection {
 	call := lockCall{file, lock}
 	if suspended, isSuspended := file.open.lockWaiters.suspendedDetections.LoadAndDelete(call); isSuspended {

@@ -15,7 +15,7 @@ func (t *transactor) FindDirectoryPath(ctx context.Context, inode uint64) (strin
 	return t.FindPathBelow(ctx, RootInode, inode)
 }
 
-// FindPathBelow is FindDirectoryPath from the directory ancestor. It gives ENOENT if inode is not below that.
+// FindPathBelow is FindDirectoryPath from the directory ancestor. It gives ENOENT if inode is not below ancestor.
 func (t *transactor) FindPathBelow(ctx context.Context, ancestor, inode uint64) (directoryPath string, _ error) {
 	for inode != ancestor {
 		if inode == RootInode {

@@ -25,7 +25,7 @@
 //  1. Each client has a session. It periodically reads the current epoch, pins
 //     the inodes that it opened earlier and that stay open, and then reports in
 //     its heartbeat that it has passed that epoch.
-//  2. The leader of the epoch key raises the current epoch, expires silent
+//  2. The leader of the epoch key raises the current epoch, expires unrenewed
 //     sessions, and publishes the lowest passed epoch as the safe epoch.
 //  3. The leader of an orphan's range reads the current epoch after it has seen
 //     the record. Once the safe epoch is higher, every open that saw a link has

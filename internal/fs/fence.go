@@ -36,7 +36,7 @@ func (file *File) fenceByHolders(isSelected func(lockHolder) bool) *File {
 	return file.fenceBySession(file.findFenceSession(isSelected))
 }
 
-// fenceBySession returns a File whose changes require the pin of sessionID, unless that is 0. It must not be closed.
+// fenceBySession returns a File whose changes require the pin of sessionID, unless sessionID is 0. It must not be closed.
 func (file *File) fenceBySession(sessionID uint64) *File {
 	fenced := &File{
 		fileSystem: file.fileSystem, open: file.open, flags: file.flags, isDirectory: file.isDirectory, reader: file.reader, writer: file.writer,

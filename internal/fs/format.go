@@ -44,7 +44,7 @@ func buildEpochRaise(epoch int64) *wire.Operation {
 
 // BuildRecoveryOperations returns what a range that has lost entries must apply before
 // any request, as far as it contains their groups. No inode number is then used twice.
-// recoveryNumber exceeds that of each earlier recovery of the range, and isEmpty is set if it lost all entries.
+// recoveryNumber exceeds the number of each earlier recovery of the range, and isEmpty is set if it lost all entries.
 func BuildRecoveryOperations(recoveryNumber int64, isEmpty bool) []*wire.Operation {
 	operations := []*wire.Operation{
 		kvclient.Update(schema.CounterGroup, schema.InodeCounterKey(), kvclient.AddToField(schema.CounterFieldAllocated, maxLostInodeCount)),

@@ -27,7 +27,7 @@ type localityChooser struct {
 	// shares is the last wire.SpaceResponse.AvailableShares.
 	shares   map[uint64]uint32
 	shareSum uint64
-	// checkTime is that of the last request for them, or else of the first call.
+	// checkTime is the time of the last request for them, or else of the first call.
 	checkTime time.Time
 	// fileCount counts the calls since checkTime.
 	fileCount int

@@ -47,14 +47,14 @@ type openInode struct {
 
 	// The other fields are guarded by openTable.mutex.
 	handleCount int
-	// generation is that in which handleCount last rose from 0.
+	// generation is the generation in which handleCount last rose from 0.
 	generation uint64
 	// pinSessionID is the session that may have a pin, or 0. isPinConfirmed reports that it has.
 	pinSessionID   uint64
 	isPinConfirmed bool
 	// isLinkable reports an unnamed file that may get its first name.
 	isLinkable bool
-	// holders keeps those of an expired session until their file is closed, because they fence it.
+	// holders keeps the holders of an expired session until their file is closed, because they fence it.
 	holders []lockHolder
 	// scheduledReleases are applied by the next change of the lock table.
 	scheduledReleases []lockRelease
@@ -283,7 +283,7 @@ func (t *openTable) scheduleRelease(open *openInode, sessionID uint64, isSelecte
 	return isScheduled
 }
 
-// listScheduledReleases returns those of the current session, and forgets the
+// listScheduledReleases returns the releases of the current session, and forgets the
 // others. The caller holds the inode's semaphore.
 func (t *openTable) listScheduledReleases(open *openInode, sessionID uint64) []lockRelease {
 	t.mutex.Lock()

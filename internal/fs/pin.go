@@ -17,7 +17,7 @@ import (
 const pinConcurrency = 32
 
 // Pin rounds begin at multiples of roundAlignment on the wall clock. The heartbeats that follow
-// them then share their syncs with those of other clients, as far as the clocks agree.
+// them then share their syncs with the syncs of other clients, as far as the clocks agree.
 const roundAlignment = 50 * time.Millisecond
 
 // startPinRound begins to pass epoch, whose read has just ended generation, unless an

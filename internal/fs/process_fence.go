@@ -28,7 +28,7 @@ type sharedMemoryUser struct {
 // opener is the process that has opened a File. It is immutable.
 type opener struct {
 	processID uint32
-	// endedSessionIDs holds the sessions of the locks that the process had lost before the open. Those do not fence the file.
+	// endedSessionIDs holds the sessions of the locks that the process had lost before the open. These sessions do not fence the file.
 	endedSessionIDs []uint64
 }
 
@@ -97,7 +97,7 @@ func (file *File) fenceByOpener(ctx context.Context) (*File, error) {
 	return file.fenceByOpeners(ctx, func(process *opener) bool { return process.processID == file.opener.processID })
 }
 
-// fenceByOpeners is fenceByOpener for the selected processes among those that have the inode open with O_RDWR.
+// fenceByOpeners is fenceByOpener for the selected processes among the processes that have the inode open with O_RDWR.
 func (file *File) fenceByOpeners(ctx context.Context, isSelected func(*opener) bool) (*File, error) {
 	sessionID := file.fileSystem.session.id.Load()
 	hasLock, hasLostLock, isPinMarked := file.findSharedMemoryLocks(sessionID, isSelected)

@@ -51,7 +51,7 @@ func (t *SessionTable) ReleasePin(ctx context.Context, sessionID, inode uint64) 
 }
 
 // RemoveEndedSession releases the pins and locks of a session that has ended, and then its last key.
-// Each range proceeds by itself and begins with the locks, so neither the other pins nor an outage delays those.
+// Each range proceeds by itself and begins with the locks, so neither the other pins nor an outage delays the locks.
 // Only the locks of an inode with a claim wait, for the deletion of the dependent pins (process_fence.go).
 func (t *SessionTable) RemoveEndedSession(ctx context.Context, sessionID uint64) error {
 	client, group := t.transactor.kv, schema.GetSessionGroup(sessionID)
@@ -126,8 +126,8 @@ func (t *SessionTable) releaseRangePins(ctx context.Context, sessionID uint64, i
 	return workers.Wait()
 }
 
-// releaseLocks removes the pins of sessionID from those of inodes on which it has locks.
-// Without releasesClaims, it skips and returns those on which it has the claim.
+// releaseLocks removes the pins of sessionID from the inodes on which it has locks.
+// Without releasesClaims, it skips and returns the inodes on which it has the claim.
 func (t *SessionTable) releaseLocks(ctx context.Context, sessionID uint64, inodes []uint64, releasesClaims bool) (skippedInodes []uint64, _ error) {
 	var workers errgroup.Group
 	workers.SetLimit(kvclient.MaxBatchLength)

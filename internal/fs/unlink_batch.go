@@ -2,7 +2,7 @@ package fs
 
 import "context"
 
-// UnlinkNames removes those of names that exist in parent, all or none. The names must differ, and none may be a directory's.
+// UnlinkNames removes the names that exist in parent, all or none. The names must differ, and none may be a directory's.
 func (f *FileSystem) UnlinkNames(ctx context.Context, credentials Credentials, parent uint64, names []string) error {
 	keys := []storeKey{makeAccessKey(parent)}
 	for _, name := range names {

@@ -140,7 +140,7 @@ func (w *pathWalk) planSteps() (plan []plannedStep, reads []*wire.Read) {
 // the first stale cached value. There may be none, if a cached entry has proved outdated.
 //
 // The cached values that proved current were unchanged from before the call, so the
-// result is that of a walk that made these reads one after another.
+// result is the result of a walk that made these reads one after another.
 func (w *pathWalk) readSteps(ctx context.Context) (steps []pathStep, err error) {
 	t := w.transactor
 	plan, reads := w.planSteps()

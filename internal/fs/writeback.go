@@ -35,7 +35,7 @@ type changedBytes struct {
 	runs   []byteRun
 }
 
-// WriteChanges writes the bytes of data that differ from those of base, which has the same length.
+// WriteChanges writes the bytes of data that differ from the bytes of base, which has the same length.
 // It never changes another byte or the size, so the writeback of a mapped page undoes no other
 // client's write or truncation. It is durable, but not atomic.
 //
@@ -55,7 +55,7 @@ func (file *File) writeRuns(ctx context.Context, credentials Credentials, change
 			return err
 		}
 	}
-	// Another client keeps writing between these runs. Merges still take those that are far from its bytes.
+	// Another client keeps writing between these runs. Merges still take the runs that are far from its bytes.
 	if runCount := len(changes.runs); runCount > maxBatchRunCount {
 		if err := file.writeRuns(ctx, credentials, changes.sliceRuns(0, runCount/2)); err != nil {
 			return err

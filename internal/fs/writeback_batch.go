@@ -1,6 +1,6 @@
 package fs
 
-// The kernel writes back each isolated page in a request of its own. Those that wait for a commit slot share a commit.
+// The kernel writes back each isolated page in a request of its own. Requests that wait for a commit slot share a commit.
 
 import (
 	"bytes"

@@ -88,7 +88,7 @@ func (b *mergeBatch) overlapsMerge(merge *queuedMerge) bool {
 	})
 }
 
-// writeMerged writes all runs and the current bytes between them, on condition that those have not changed since it read them.
+// writeMerged writes all runs and the current bytes between them, on condition that the current bytes have not changed since it read them.
 func (file *File) writeMerged(ctx context.Context, credentials Credentials, changes *changedBytes) error {
 	queue := &file.open.merges
 	merge := &queuedMerge{changedBytes: changes, file: file, scope: file.getCommitScope(credentials)}

@@ -8,7 +8,7 @@ import (
 // intervalIndex holds the entries of each stream. None contains another, so they are sorted by both of their bounds.
 type intervalIndex[Key comparable] map[Key][]*entry[Key]
 
-// findEntry returns the entry that extends farthest among those that contain offset, or nil.
+// findEntry returns the entry that extends farthest among the entries that contain offset, or nil.
 func (x intervalIndex[Key]) findEntry(key Key, offset int64) *entry[Key] {
 	entries := x[key]
 	laterIndex := sort.Search(len(entries), func(index int) bool { return entries[index].offset > offset })

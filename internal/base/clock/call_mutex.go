@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// CallMutex serializes calls. The timeouts of its waiters restart with those of its holder (see WithCallTimeout).
+// CallMutex serializes calls. The timeouts of its waiters restart with the timeouts of its holder (see WithCallTimeout).
 type CallMutex struct {
 	slot *semaphore.Weighted
 	// lastHolder outlasts Unlock, so that the next holder inherits its progress.

@@ -11,7 +11,7 @@ import (
 // suspendResolution is the largest error in the measured time of suspension.
 const suspendResolution = time.Millisecond
 
-// Instant is a reading of a monotonic clock that, unlike that of package time,
+// Instant is a reading of a monotonic clock that, unlike the clock of package time,
 // includes the time for which the machine was suspended. The zero value precedes every reading.
 type Instant struct {
 	time time.Time

@@ -7,7 +7,7 @@ import (
 )
 
 // WithSlidingTimeout is context.WithTimeout for work that may take longer while it makes progress.
-// Whenever the deadline is reached, it moves to the result of getDeadline if that is in the future.
+// Whenever the deadline is reached, it moves to the result of getDeadline if the result is in the future.
 func WithSlidingTimeout(parent context.Context, timeout time.Duration, getDeadline func() time.Time) (context.Context, context.CancelFunc) {
 	canceled, cancel := context.WithCancelCause(parent)
 	ctx := &slidingContext{Context: parent, canceled: canceled}

@@ -21,7 +21,7 @@ type TransferProgress struct {
 
 type transferTimes struct{ startTime, endTime time.Time }
 
-// RecordTransfer records the success of a transfer that began at startTime, and forgets those that ended more than retention ago.
+// RecordTransfer records the success of a transfer that began at startTime, and forgets the transfers that ended more than retention ago.
 func (p *TransferProgress) RecordTransfer(startTime time.Time, retention time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

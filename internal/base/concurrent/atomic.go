@@ -2,7 +2,7 @@ package concurrent
 
 import "sync/atomic"
 
-// StoreMax sets target to value if that is higher.
+// StoreMax sets target to value if value is higher.
 func StoreMax(target *atomic.Int64, value int64) {
 	for {
 		if current := target.Load(); value <= current || target.CompareAndSwap(current, value) {
@@ -11,7 +11,7 @@ func StoreMax(target *atomic.Int64, value int64) {
 	}
 }
 
-// StoreMin sets target to value if that is lower.
+// StoreMin sets target to value if value is lower.
 func StoreMin(target *atomic.Int64, value int64) {
 	for {
 		if current := target.Load(); value >= current || target.CompareAndSwap(current, value) {

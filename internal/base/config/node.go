@@ -24,7 +24,8 @@ func ApplyToFlags(path string, flags *pflag.FlagSet, pathKeys ...string) error {
 	}
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
 		flag := flags.Lookup(strings.ReplaceAll(key, "_", "-"))
-		if flag == nil || flag.Hidden || strings.Contains(key, "-") || key == "config" || key == "help" {
+		isConfigurable := flag != nil && !flag.Hidden && key != "config" && key != "help"
+		if !isConfigurable || strings.Contains(key, "-") {
 			return fmt.Errorf("%s: unknown key %q; the keys are the flags of the command, with underscores", path, key)
 		}
 		if flag.Changed {

@@ -40,7 +40,7 @@ type Cache struct {
 	directory *directory
 	logger    *slog.Logger
 	tasks     *concurrent.Group
-	// A write takes the token of one of writerSlots, so that those of one window do not overlap. The tokens appear once the index is loaded.
+	// A write takes the token of one of writerSlots, so that the writes of one window do not overlap. The tokens appear once the index is loaded.
 	writerSlots [writerCount]chan struct{}
 
 	overdueLookupCount, pendingBytes   atomic.Int64

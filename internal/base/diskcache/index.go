@@ -63,7 +63,7 @@ func (x *index) recordFile(recorded window, byteCount int64, isProtected bool) {
 	entry.enterQueue(entry.queue, recorded)
 }
 
-// recordUse protects used, and reports whether its file should record that.
+// recordUse protects used, and reports whether its file should record the use.
 func (x *index) recordUse(used window, now time.Time) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

@@ -24,7 +24,7 @@ const (
 	startPeerCount = 4
 )
 
-// Run keeps the registry in agreement with those of the peers until ctx ends.
+// Run keeps the registry in agreement with the registries of the peers until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	seeds := slices.DeleteFunc(slices.Clone(s.config.SeedAddresses), func(address string) bool { return address == s.address })
 	addresses := append(s.SamplePeers(startPeerCount), seeds[:min(startPeerCount, len(seeds))]...)
@@ -35,7 +35,7 @@ func (s *Service) Run(ctx context.Context) {
 	checkedRevision := s.getRevision()
 	s.server.RecheckClients()
 
-	// The rounds overlap, or each silent peer would delay a revocation by exchangeTimeout.
+	// The rounds overlap, or each unresponsive peer would delay a revocation by exchangeTimeout.
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
 	for roundIndex := 0; clock.Sleep(ctx, exchangeInterval); roundIndex++ {

@@ -65,7 +65,7 @@ func (r *Renewer) FollowAuthority(ctx context.Context) {
 	r.exchangeRevision(ctx)
 }
 
-// exchangeRevision reports the CA in the credential file to a connected node, and returns that of the node, or zero.
+// exchangeRevision reports the CA in the credential file to a connected node, and returns the revision of the node, or zero.
 // It first adopts a later CA from that file, because the nodes may already refuse the one in memory.
 func (r *Renewer) exchangeRevision(ctx context.Context) certificate.Revision {
 	var savedRevision certificate.Revision

@@ -41,7 +41,7 @@ var (
 
 // ServiceConfig configures a Service.
 type ServiceConfig struct {
-	// Credential is that of the node.
+	// Credential is the credential of the node.
 	Credential    *certificate.Credential
 	DataDirectory string
 	// MarkerDirectory, if not empty, keeps the revocations and the credentials' records through a restore of DataDirectory.
@@ -49,7 +49,7 @@ type ServiceConfig struct {
 	// GetManifest returns nil while the node belongs to no cluster. Such a node, and a clone, write nothing to
 	// MarkerDirectory, which they may share with the original. Without GetManifest the node counts as an original.
 	GetManifest func() *wire.ClusterManifest
-	// SeedAddresses are nodes to exchange records with, besides those in the registry.
+	// SeedAddresses are nodes to exchange records with, besides the nodes in the registry.
 	SeedAddresses []string
 	// CertificateLifetime applies to the certificates that this node issues.
 	CertificateLifetime time.Duration
@@ -140,7 +140,7 @@ func (s *Service) AdmitCall(caller certificate.Identity, message rpc.Message) er
 }
 
 func (s *Service) admitNodeCall(caller certificate.Identity, message rpc.Message) error {
-	// With a registry from its file, a node replicates at once: a silent peer delays the first exchanges by exchangeTimeout.
+	// With a registry from its file, a node replicates at once: an unresponsive peer delays the first exchanges by exchangeTimeout.
 	mustWait := !s.registry.isComplete.Load()
 	switch message.(type) {
 	case *wire.ExchangeAccessRequest:

@@ -93,7 +93,7 @@ func planRetirement(records []*wire.AccessRecord, rank uint64, revokesCredential
 	return revocations, nil
 }
 
-// handleExchangeRevision records the CA in the caller's credential file, and returns that of the node.
+// handleExchangeRevision records the CA in the caller's credential file, and returns the CA of the node.
 func (s *Service) handleExchangeRevision(ctx context.Context, request *wire.AuthorityRevision, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	revision := s.getRevision()
 	if caller, isAuthenticated := rpc.GetPeerIdentity(ctx); isAuthenticated && request.Rank == revision.Rank {
@@ -104,7 +104,7 @@ func (s *Service) handleExchangeRevision(ctx context.Context, request *wire.Auth
 	return encodeRevision(revision), nil, nil
 }
 
-// offerAuthority returns the node's CA with its key if that supersedes peerRevision, and otherwise nil.
+// offerAuthority returns the node's CA with its key if the CA supersedes peerRevision, and otherwise nil.
 func (s *Service) offerAuthority(peerRevision *wire.AuthorityRevision) *wire.Authority {
 	authority := s.config.Credential.GetAuthority()
 	if !authority.GetRevision().IsAfter(decodeRevision(peerRevision)) {
@@ -132,7 +132,7 @@ func (s *Service) acceptAuthority(offered *wire.Authority) error {
 	return nil
 }
 
-// adoptAuthority gives the node a certificate of authority, if that is a later one. It is saved first, because a restart must not lose the key.
+// adoptAuthority gives the node a certificate of authority, if authority is a later one. It is saved first, because a restart must not lose the key.
 func (s *Service) adoptAuthority(authority certificate.Authority) error {
 	s.authorityMutex.Lock()
 	defer s.authorityMutex.Unlock()

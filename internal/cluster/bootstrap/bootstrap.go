@@ -36,7 +36,7 @@ type Machine struct {
 	ConfigDirectory string
 	// Name appears in the list of credentials.
 	Name string
-	// The other fields are those of node.Config, and apply only to a node. Join keeps the configured value of an empty one.
+	// The other fields are the fields of the same name in node.Config, and apply only to a node. Join keeps the configured value of an empty one.
 	DataDirectory    string
 	EngineDirectory  string
 	ListenAddress    string

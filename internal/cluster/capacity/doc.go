@@ -6,7 +6,7 @@
 // for files is therefore what fits before the first disk is full, and not a sum
 // (file_space.go). Nodes on one filesystem count its space once.
 //
-// Two sets of nodes are distinct. The holders are those whose records describe the stored
+// Two sets of nodes are distinct. The holders are the nodes whose records describe the stored
 // bytes. The nodes are those that receive new bytes. A node that is being decommissioned
 // is only in the first set.
 package capacity

@@ -15,7 +15,7 @@ type redundancy struct {
 	nodeCount, requiredCount float64
 }
 
-// getRedundancy returns that of three copies if code is nil.
+// getRedundancy returns the redundancy of three copies if code is nil.
 func getRedundancy(code *wire.ErasureCode) redundancy {
 	if code == nil {
 		return redundancy{ReplicaCount, 1}
@@ -71,7 +71,7 @@ func getDiskID(record *wire.NodeRecord) diskID {
 	return diskID{host: getHost(record), device: record.Device}
 }
 
-// ListCapacities returns the weights by which file bytes are spread over nodes. Those that share a disk get equal parts of it.
+// ListCapacities returns the weights by which file bytes are spread over nodes. Nodes that share a disk get equal parts of it.
 func ListCapacities(nodes []*wire.NodeRecord) []float64 {
 	capacities := make([]float64, len(nodes))
 	for _, indexes := range groupIndexes(nodes, getDiskID) {
@@ -110,7 +110,7 @@ func ComputeFileSpace(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode)
 	return space
 }
 
-// ListUsableBytes returns the used and the available bytes of each of nodes. Those that share a disk get equal parts of the latter.
+// ListUsableBytes returns the used and the available bytes of each of nodes. Nodes that share a disk get equal parts of the latter.
 func ListUsableBytes(nodes []*wire.NodeRecord) []float64 {
 	usableBytes := make([]float64, len(nodes))
 	for _, indexes := range groupIndexes(nodes, getDiskID) {

@@ -13,7 +13,7 @@ import (
 func CountFileBytes(reports map[uint64]*wire.PeerReport) (files FileBytes, isComplete bool) {
 	var replicas []*wire.PeerReport_Replica
 	var engineBytes, reportedRowBytes int64
-	// A node that has yet to free a removed replica has a higher ratio, so the lowest is that of the padding alone.
+	// A node that has yet to free a removed replica has a higher ratio, so the lowest is the ratio of the padding alone.
 	diskBytesPerPayloadByte := math.Inf(1)
 	for _, report := range reports {
 		var payloadBytes int64

@@ -36,7 +36,7 @@ type Options struct {
 	Logger  *slog.Logger
 	// UsesLeases is kv.Config.UsesLeases.
 	UsesLeases bool
-	// MaxReadCacheBytes is that of fs.Config.
+	// MaxReadCacheBytes is the field of the same name in fs.Config.
 	MaxReadCacheBytes int64
 	// DiskCache is ignored without a Path. Its Namespace becomes the cluster ID.
 	DiskCache diskcache.Config

@@ -18,15 +18,15 @@ import (
 type Client struct {
 	RPC        *rpc.Client
 	Credential *certificate.Credential
-	// Addresses are the known and the configured nodes, first those that were live at Dial.
+	// Addresses are the known and the configured nodes, first the nodes that were live at Dial.
 	Addresses []string
 
 	stopTasks context.CancelFunc
 	tasks     sync.WaitGroup
 }
 
-// Dial loads the credential and renews it if that is due. It fails only if the
-// cause is certain, so it succeeds while the nodes are silent. ctx bounds only this call.
+// Dial loads the credential and renews it if a renewal is due. It fails only if the
+// cause is certain, so it succeeds while the nodes do not answer. ctx bounds only this call.
 // Of options it uses Network, Logger, Name and OmitsSession, which are optional.
 func Dial(ctx context.Context, clientConfig config.Client, options Options) (*Client, error) {
 	network, logger := cmp.Or[rpc.Network](options.Network, rpc.TCPNetwork{}), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))

@@ -32,7 +32,7 @@ type knownNodes struct {
 }
 
 type knownNodesFile struct {
-	// ConfiguredAddresses are those from which Addresses were learned. A file with other
+	// ConfiguredAddresses are the addresses from which Addresses were learned. A file with other
 	// values is ignored, so that an edit of the configuration always takes effect: it
 	// may point to a restored copy of the cluster, which accepts the same credential.
 	ConfiguredAddresses []string `toml:"configured_addresses"`

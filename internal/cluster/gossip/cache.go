@@ -22,7 +22,7 @@ type Config struct {
 	Self *wire.NodeRecord
 	// Peers holds the nodes that were known before this start.
 	Peers []*wire.NodeRecord
-	// FormerNodeIDs are those of the stores that this node has given up.
+	// FormerNodeIDs are the node IDs of the stores that this node has given up.
 	FormerNodeIDs []uint64
 	// IsFirstStart says that the ID of Self is new.
 	IsFirstStart bool

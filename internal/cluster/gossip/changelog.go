@@ -48,7 +48,7 @@ func (l *changeLog) appendChange(entry change) {
 	l.changes.ReplaceOrInsert(entry)
 }
 
-// readPage returns the entries after sequence, except those that the non-zero
+// readPage returns the entries after sequence, except the entries that the non-zero
 // session peerSessionID sent, and the sequence number at which the page ends.
 func (l *changeLog) readPage(sequence, peerSessionID uint64) (page *wire.GossipChanges, endSequence uint64) {
 	page, endSequence = &wire.GossipChanges{}, sequence

@@ -43,7 +43,7 @@ type Node struct {
 	Liveness Liveness
 }
 
-// ApplyResponder returns the liveness of m, given that the node responderID has just answered at its address, or none if that is 0.
+// ApplyResponder returns the liveness of m, given that the node responderID has just answered at its address, or none if responderID is 0.
 // Gossip learns of a replaced disk a moment after its new node answers, so whoever acts on a liveness applies such an answer first.
 func (m Node) ApplyResponder(responderID uint64) Liveness {
 	if responderID != 0 && responderID != m.Record.NodeId {

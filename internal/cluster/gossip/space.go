@@ -16,7 +16,7 @@ import (
 
 const (
 	usageInterval = 500 * time.Millisecond
-	// usageThresholdBytes is the smallest change that a node publishes. It keeps an idle cluster silent.
+	// usageThresholdBytes is the smallest change that a node publishes. An idle cluster thus publishes nothing.
 	usageThresholdBytes = 64 << 10
 	// Other programs on the disk change the available bytes too. Such a change is
 	// published only when it exceeds the available bytes divided by availableThresholdDivisor.
@@ -39,7 +39,7 @@ type cachedSpace struct {
 	space                          *wire.SpaceResponse
 }
 
-// listStorageNodes returns the live nodes and the unreachable ones, without those that are decommissioned.
+// listStorageNodes returns the live nodes and the unreachable ones, without the nodes that are decommissioned.
 func (d *Cache) listStorageNodes() (nodes, returningNodes []*wire.NodeRecord) {
 	for _, node := range d.ListNodes() {
 		switch {
@@ -90,7 +90,7 @@ func (d *Cache) CanCopyChunks(ctx context.Context, group uint64) bool {
 	})
 }
 
-// FindReportedUsage returns the space of the node nodeID, if that is live and has reported any.
+// FindReportedUsage returns the space of the node nodeID, if the node is live and has reported any.
 func (d *Cache) FindReportedUsage(nodeID uint64) (usage payload.Usage, isKnown bool) {
 	node, isKnown := d.FindNode(nodeID)
 	if !isKnown || node.Liveness != Live || node.Record.CapacityBytes == 0 {

@@ -94,7 +94,7 @@ func (d *Cache) runPartners(ctx context.Context) {
 }
 
 // runProbes contacts nodes that are not partners. An answer carries a fresh record, which makes that node eligible as a partner again.
-// The probes overlap, or silent addresses would delay the contact with an outdated or a restored node.
+// The probes overlap, or unresponsive addresses would delay the contact with an outdated or a restored node.
 func (d *Cache) runProbes(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()

@@ -17,7 +17,7 @@
 // # Cluster IDs
 //
 // Processes with different cluster IDs exchange no frame (greeter.go). Store.Restore derives a
-// new ID, so the restored nodes are separated from those that continued after the backup. Once
+// new ID, so the restored nodes are separated from the nodes that continued after the backup. Once
 // the restore is announced, its nodes tell each process with a superseded ID so, and such a node
 // fences itself. Two members of one cluster also compare their write counters in the handshake.
 //

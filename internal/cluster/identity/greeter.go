@@ -34,7 +34,7 @@ type RunningNode struct {
 	ResolveAddress func(nodeID uint64) (address string, isKnown bool)
 }
 
-// Greeter performs both sides of a node's handshakes. Between two members of one cluster those have four messages:
+// Greeter performs both sides of a node's handshakes. Between two members of one cluster the handshakes have four messages:
 //
 //	client: cluster ID, node ID and address
 //	server: the same, and the counter that it holds for the client

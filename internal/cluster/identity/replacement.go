@@ -7,7 +7,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// CheckMajorityRule returns nil if a majority of the voters of each of ranges, which are those in the fenced store, is active.
+// CheckMajorityRule returns nil if a majority of the voters of each of ranges, which are the ranges in the fenced store, is active.
 //
 // reports is by node ID, and must have been requested after the fence was durable. Of two nodes that are
 // fenced together, at most one can then count the other. internal/verify/modelcheck/testdata/fence.pml checks the rule.

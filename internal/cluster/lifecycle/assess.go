@@ -132,7 +132,7 @@ func (s *service) listNodeIDs() map[uint64]bool {
 	return nodeIDs
 }
 
-// fetchReports returns the reports of those of peerIDs that answer, by node ID.
+// fetchReports returns the reports of the nodes in peerIDs that answer, by node ID.
 func (s *service) fetchReports(ctx context.Context, method rpc.Method, request *wire.NodeRequest, peerIDs map[uint64]bool) map[uint64]*wire.PeerReport {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()

@@ -31,7 +31,7 @@ type Operator struct {
 	nodes     []*wire.NodeRecord
 	// lostNodes hold no replica, and remain to be decommissioned.
 	lostNodes []*wire.NodeRecord
-	// lastModeVersion is that of the last mode that the operator has requested, of any node.
+	// lastModeVersion is the version of the last mode that the operator has requested, of any node.
 	lastModeVersion uint64
 }
 
@@ -118,7 +118,7 @@ func (o *Operator) assessNode(ctx context.Context, node *wire.NodeRecord) (*wire
 	return assessment, o.CallAnyNode(ctx, methodAssessNode, &wire.NodeRequest{NodeId: node.NodeId}, assessment)
 }
 
-// setMode asks the subject of assessment if that answers, so that its next report has the mode.
+// setMode asks the subject of assessment if the subject answers, so that its next report has the mode.
 func (o *Operator) setMode(ctx context.Context, assessment *wire.NodeAssessment, mode wire.NodeMode_Value) error {
 	o.lastModeVersion = gossip.ComputeModeVersion(max(o.lastModeVersion, assessment.Node.Mode.GetVersion()))
 	request := &wire.SetNodeModeRequest{NodeId: assessment.Node.NodeId, Mode: mode, Version: o.lastModeVersion}

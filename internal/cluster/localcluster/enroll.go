@@ -48,7 +48,7 @@ func isJoined(machine bootstrap.Machine) bool {
 
 func (c *Cluster) getFirstNode() bootstrap.Machine { return c.listDaemons(KindNode)[0].getMachine() }
 
-// initializeFirstNode does what 'nereid init' does, unless that is done.
+// initializeFirstNode does what 'nereid init' does, unless the initialization is done.
 func (c *Cluster) initializeFirstNode() error {
 	if c.state.IsInitialized || hasCredential(c.getFirstNode()) {
 		return nil
@@ -68,7 +68,7 @@ func (c *Cluster) dialNodes(ctx context.Context) (*connection.Client, error) {
 	return connection.Dial(ctx, clientConfig, connection.Options{})
 }
 
-// joinMachines does what 'nereid token create' and 'nereid join' do, for those of machines that have no usable credential.
+// joinMachines does what 'nereid token create' and 'nereid join' do, for the machines that have no usable credential.
 func (c *Cluster) joinMachines(ctx context.Context, role certificate.Role, machines ...bootstrap.Machine) error {
 	if machines = slices.DeleteFunc(machines, isJoined); len(machines) == 0 {
 		return nil

@@ -32,7 +32,7 @@ const (
 	quotedLogBytes = 2048
 )
 
-// bindListener binds previousAddress, or a random port if that is empty or in use.
+// bindListener binds previousAddress, or a random port if previousAddress is empty or in use.
 func bindListener(previousAddress string, isReserved func(address string) bool) (*net.TCPListener, error) {
 	err := errors.New("every port is reserved")
 	address := previousAddress
@@ -74,7 +74,7 @@ func (m Daemon) getArguments() []string {
 	if m.kind == KindMount {
 		return append(append(arguments, "--config", m.cluster.GetConfigPath(), "--credential", m.getMachine().GetCredentialPath()), state.MountFlags...)
 	}
-	// The addresses supersede those in node.toml, because a restart can change them.
+	// The addresses supersede the addresses in node.toml, because a restart can change them.
 	joinAddresses := m.cluster.listAddresses()
 	if !state.IsInitialized {
 		joinAddresses = joinAddresses[:1]

@@ -131,7 +131,7 @@ func (c *Cluster) AddNode(ctx context.Context) error {
 	})
 }
 
-// startDaemons starts those of members that are not alive, nodes first. If it
+// startDaemons starts the daemons that are not alive, nodes first. If it
 // fails, it stops them again.
 func (c *Cluster) startDaemons(ctx context.Context, daemons []Daemon, waitsForCluster bool) (err error) {
 	deadDaemons := map[Kind][]Daemon{}

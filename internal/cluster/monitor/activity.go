@@ -19,7 +19,7 @@ const MaxActivityDuration = time.Minute
 type Activity struct {
 	// Time is the end of the interval.
 	Time time.Time `json:"time"`
-	// NodeCount counts the live nodes that answered, and UnresponsiveNodeCount those that did not.
+	// NodeCount counts the live nodes that answered, and UnresponsiveNodeCount the live nodes that did not.
 	NodeCount             int `json:"node_count"`
 	UnresponsiveNodeCount int `json:"silent_node_count"`
 	// OmitsErrors says that requests can fail without reaching a node that has answered.

@@ -8,7 +8,7 @@ import (
 type ChunkStatus struct {
 	// DegradedCount counts the chunks that lack a copy or a fragment on a live voter.
 	DegradedCount int64 `json:"degraded_count"`
-	// UnreadableCount counts those of them that the live nodes cannot restore.
+	// UnreadableCount counts the degraded chunks that the live nodes cannot restore.
 	UnreadableCount int64 `json:"unreadable_count"`
 	// SpareCount is the number of further disk losses that the least protected
 	// degraded chunk survives, or -1 if it is unreadable. It is nil if no chunk is degraded.

@@ -20,11 +20,11 @@ type Layout struct {
 	InlineBytes          int64 `json:"inline_bytes"`
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
 	UnavailableBytes     int64 `json:"unavailable_bytes"`
-	// Redundancy assumes that the degraded chunks of a range are those of this file, so its counts are upper bounds.
+	// Redundancy assumes that the degraded chunks of a range are the chunks of this file, so its counts are upper bounds.
 	Redundancy ChunkStatus `json:"redundancy"`
 	// Nodes is ordered by bytes, the most first.
 	Nodes []NodeShare `json:"nodes"`
-	// Chunks is a window of the chunks. NextOffset is that of the first chunk after it, or 0.
+	// Chunks is a window of the chunks. NextOffset is the offset of the first chunk after it, or 0.
 	Chunks     []Chunk `json:"chunks"`
 	NextOffset int64   `json:"next_offset"`
 }
@@ -38,7 +38,7 @@ type RangeLocation struct {
 	ErasureCode string `json:"erasure_code,omitempty"`
 	// LeaderAddress is empty if the range is unavailable.
 	LeaderAddress string `json:"leader_address"`
-	// Addresses lists the voters, and DownAddresses those of them that are not live.
+	// Addresses lists the voters, and DownAddresses the voters that are not live.
 	Addresses     []string `json:"addresses"`
 	DownAddresses []string `json:"down_addresses"`
 }

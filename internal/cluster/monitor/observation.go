@@ -96,12 +96,12 @@ type NodeStatus struct {
 	IsDiskSlow           bool    `json:"is_disk_slow"`
 	ChecksumFailureCount uint64  `json:"checksum_failure_count"`
 	PayloadRepairCount   uint64  `json:"payload_repair_count"`
-	// BackfillBytesPerSecond and Scrub are those of wire.NodeHealthResponse.
+	// BackfillBytesPerSecond and Scrub are the fields of the same name in wire.NodeHealthResponse.
 	BackfillBytesPerSecond float64  `json:"backfill_bytes_per_second,omitempty"`
 	Scrub                  Progress `json:"scrub,omitzero"`
 	// IncompleteReplicaCount counts the replicas that wait for rows which the disk has lost.
 	IncompleteReplicaCount uint32 `json:"incomplete_replica_count"`
-	// These four are those of wire.NodeHealthResponse.
+	// These four are the fields of the same name in wire.NodeHealthResponse.
 	IsDriveStalled    bool   `json:"is_drive_stalled"`
 	HasRefusedWrite   bool   `json:"has_refused_write"`
 	IsWaitingForPeers bool   `json:"is_waiting_for_peers"`
@@ -112,7 +112,7 @@ type NodeStatus struct {
 	IsDisconnected bool `json:"is_disconnected"`
 	// LacksReplicaSpace says that one of its voters cannot store the writes that it has missed.
 	LacksReplicaSpace bool `json:"lacks_replica_space"`
-	// HasDivergedStore is that of wire.NodeHealthResponse.
+	// HasDivergedStore is the field of the same name in wire.NodeHealthResponse.
 	HasDivergedStore bool `json:"has_diverged_store,omitempty"`
 }
 
@@ -152,7 +152,7 @@ type RangeStatus struct {
 	Leader   ID   `json:"leader"`
 	Voters   []ID `json:"voters"`
 	Learners []ID `json:"learners"`
-	// OutgoingVoters names those of Voters whose replacement has caught up and is already one of Voters.
+	// OutgoingVoters names the nodes in Voters whose replacement has caught up and is already one of Voters.
 	OutgoingVoters []ID `json:"outgoing_voters,omitempty"`
 	// IncomingVoters names those replacements. While either list has a voter, the configuration is joint.
 	IncomingVoters []ID `json:"incoming_voters,omitempty"`

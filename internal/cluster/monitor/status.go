@@ -40,7 +40,7 @@ type Status struct {
 	Observation
 }
 
-// Repair describes the replicas that are missing and those that are being copied.
+// Repair describes the replicas that are missing and the replicas that are being copied.
 type Repair struct {
 	// UnderReplicatedBytes is the size of the under-replicated ranges that have a leader.
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`

@@ -47,7 +47,7 @@ func ListLiveNodes(response *wire.ClusterStatusResponse) (nodes []*wire.NodeReco
 }
 
 // chooseReportingNode returns the first of addresses that sees a majority of the nodes, or else
-// the first that answers. It asks all at once, so that the timeouts of silent nodes do not add up.
+// the first that answers. It asks all at once, so that the timeouts of unresponsive nodes do not add up.
 func chooseReportingNode(ctx context.Context, client *rpc.Client, addresses []string) (string, error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()

@@ -29,7 +29,7 @@ func (i *instance) openEndpoints() (err error) {
 	return err
 }
 
-// openClient sets client and access. greet is that of rpc.ClientConfig.
+// openClient sets client and access. greet is the field of the same name in rpc.ClientConfig.
 func (i *instance) openClient(greet func(rpc.Exchange) error) (err error) {
 	config := i.config
 	clientConfig := rpc.ClientConfig{Network: config.Network, Greet: greet, Logger: config.Logger}

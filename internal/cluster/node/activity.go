@@ -21,7 +21,7 @@ const (
 	maxReportedClientCount = 64
 )
 
-// handleMeasureActivity subtracts the counters at the start of the call from those at its
+// handleMeasureActivity subtracts the counters at the start of the call from the counters at its
 // end, so the node keeps no state for an observer and does no work without one.
 func (i *instance) handleMeasureActivity(ctx context.Context, request *wire.ActivityRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	m, duration := i.services.Load(), time.Duration(request.DurationNanoseconds)

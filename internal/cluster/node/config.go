@@ -29,7 +29,7 @@ type Config struct {
 	JoinAddresses []string
 	// FailureDomain names the machines that fail together. The default is the host of the advertised address.
 	FailureDomain string
-	// Version is that of the program. It is only reported.
+	// Version is the version of the program. It is only reported.
 	Version string
 	// TrustsCopiedDirectory lets a node on a copy of its data directory serve before every
 	// peer has confirmed the copy. If the copy is old, acknowledged writes can be lost.
@@ -68,7 +68,7 @@ type Config struct {
 	// DisablesRelays keeps the node's connections direct, so that a test can separate two nodes that both reach a third.
 	DisablesRelays bool
 
-	// Network, FS and Clock default to those of the operating system.
+	// Network, FS and Clock default to the implementations of the operating system.
 	Network rpc.Network
 	FS      vfs.FS
 	Clock   clock.Clock

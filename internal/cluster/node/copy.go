@@ -110,7 +110,7 @@ func (d *copyDetector) examineStore(store *identity.Store, recoveredEnd wal.Posi
 		}
 	}
 	names := []markerName{{position: lastFrame.End}}
-	if !record.Restore.GetIsPending() { // Until then, the internal markers may be those of the discarded history.
+	if !record.Restore.GetIsPending() { // Until then, the internal markers may be the markers of the discarded history.
 		names = slices.Concat(names, originals, copies)
 	}
 	var suspicion string

@@ -45,7 +45,7 @@ func checkEngineLink(config Config, linkPath string) error {
 	return nil
 }
 
-// findSeparateEngine returns the directory of a store's engine, or "" if that is on the store's device.
+// findSeparateEngine returns the directory of a store's engine, or "" if the directory is on the store's device.
 func findSeparateEngine(config Config, storeDirectory string) (string, error) {
 	engineDirectory := config.FS.PathJoin(storeDirectory, engineDirectoryName)
 	storeDevice, storeError := getDevice(config, storeDirectory)

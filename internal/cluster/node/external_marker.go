@@ -107,7 +107,7 @@ func (m *externalMarker) writeFile() (isWritten bool) {
 	return err == nil
 }
 
-// waitForWrite returns the value of result, which is that of startWrite, or false after externalWriteTimeout.
+// waitForWrite returns the value of result, which is the result of startWrite, or false after externalWriteTimeout.
 func waitForWrite(result <-chan bool) bool {
 	if result == nil {
 		return false

@@ -117,12 +117,12 @@ func (i *instance) checkReplacement(membership *wire.ClusterMembership, ranges [
 	if err := identity.CheckMajorityRule(fence, ranges, reports); err != nil {
 		return err
 	}
-	// The ranges may have other voters than the store lists. Their reads must not rest on a lease that this node has supported.
+	// The ranges may have other voters than the store lists. Their reads must not use a lease that rests on this node's liveness grants.
 	clock.Sleep(i.lifetime, liveness.Duration-time.Since(stopTime))
 	return errors.Join(i.readThroughPeers(ranges, reports), readRangesOfNode(i.lifetime, i.client, view, record.NodeId))
 }
 
-// readThroughPeers reads each of ranges by the routes of each of its active members, because those may belong to different histories.
+// readThroughPeers reads each of ranges by the routes of each of its active members, because the members may belong to different histories.
 func (i *instance) readThroughPeers(ranges []*wire.RangeDescriptor, reports map[uint64]*wire.StoreReport) error {
 	return cmp.Or(concurrent.Map(slices.Sorted(maps.Keys(reports)), maxSeedCount, func(nodeID uint64) error {
 		if reports[nodeID].State != identity.Active {

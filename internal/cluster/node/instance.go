@@ -226,7 +226,7 @@ func getDevice(config Config, path string) (uint64, error) {
 	return 0, nil
 }
 
-// close stops whatever open has started. Each part stops before those that it uses.
+// close stops whatever open has started. Each part stops before the parts that it uses.
 func (i *instance) close() error {
 	i.installMutex.Lock()
 	i.fail(nil)

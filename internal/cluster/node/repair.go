@@ -83,7 +83,7 @@ func (r *storeRepairer) restartInstance(ctx context.Context, failure error) (*in
 	return nil, ctx.Err()
 }
 
-// attemptRestart returns an error that includes failure, unless that has been repaired.
+// attemptRestart returns an error that includes failure, unless failure has been repaired.
 func (r *storeRepairer) attemptRestart(failure error) (*instance, error) {
 	switch {
 	case errors.Is(failure, errReplaceable):
@@ -150,7 +150,7 @@ func fetchPeerView(ctx context.Context, config Config, client *rpc.Client, membe
 	return view, err
 }
 
-// sampleAddresses returns up to maxSeedCount random ones of addresses and those in membership, which may be nil.
+// sampleAddresses returns up to maxSeedCount random ones of addresses and the addresses in membership, which may be nil.
 func sampleAddresses(addresses []string, membership *wire.ClusterMembership) []string {
 	addresses = slices.Clone(addresses)
 	for _, peer := range listKnownNodes(membership) {
@@ -175,7 +175,7 @@ func readRangesOfNode(ctx context.Context, client *rpc.Client, view *wire.Cluste
 	return readRanges(ctx, client, liveAddresses, ranges, nodeID)
 }
 
-// readRanges reads from those of ranges that have a replica on the node nodeID, by the routes of seedAddresses.
+// readRanges reads from the ranges that have a replica on the node nodeID, by the routes of seedAddresses.
 func readRanges(ctx context.Context, client *rpc.Client, seedAddresses []string, ranges []*wire.RangeDescriptor, nodeID uint64) error {
 	var reads []*wire.Read
 	for _, descriptor := range ranges {

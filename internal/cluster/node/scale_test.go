@@ -51,7 +51,7 @@ func BenchmarkTenThousandReplicas(b *testing.B) {
 	b.ReportMetric(float64(messageCount.Load())/nodeCount/idleDuration.Seconds(), "idle-messages/s/node")
 	c.Network.SetMessageFaults(memnet.MessageFaults{})
 
-	// The callers write to a sample of the ranges that node 0 leads, which then falls silent.
+	// The callers write to a sample of the ranges that node 0 leads, which then stops answering.
 	leaders := slices.DeleteFunc(c.GetStore(0).GetHost().ListReplicas(), func(replica *replication.Replica) bool {
 		return !replica.IsLeader() || replica.GetDescriptor().FirstGroup < wire.FirstMetadataGroup
 	})

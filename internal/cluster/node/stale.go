@@ -117,7 +117,7 @@ func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 	}
 	saved, err := readMembershipFile(config, getStaleDirectory(config, nodeIDs[0]))
 	if saved.GetMembership().GetManifest().GetIsClone() {
-		return nil, nil // Some of its addresses may be those of the original.
+		return nil, nil // Some of its addresses may be the addresses of the original.
 	}
 	return saved.GetMembership(), err
 }
@@ -163,7 +163,7 @@ func (i *instance) deleteStaleStores(m *services) {
 	}
 }
 
-// isClusterServing reports whether routes are those of a running cluster. One node of a discarded history can
+// isClusterServing reports whether routes are the routes of a running cluster. One node of a discarded history can
 // also spread its routes, and until they are suspected, its stopped peers count as live.
 func (m *services) isClusterServing(ctx context.Context, routes []*wire.Route) bool {
 	isLive := func(replica *wire.ReplicaDescriptor) bool { return m.isNodeLive(replica.NodeId) }

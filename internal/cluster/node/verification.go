@@ -138,7 +138,7 @@ func (i *instance) confirmAddress(m *services) error {
 	return i.identity.UpdateRecord(func(record *wire.NodeIdentity) { record.Address = i.self.Address })
 }
 
-// announceRestore makes the node fence those of the superseded clusters, once the restored system range serves.
+// announceRestore makes the node fence the nodes of the superseded clusters, once the restored system range serves.
 func (i *instance) announceRestore(m *services) error {
 	record := i.identity.GetRecord()
 	if len(record.Manifest.SupersededClusterIds) == 0 || record.IsRestoreAnnounced {

@@ -44,7 +44,7 @@
 //
 // A copyset is a set of nodes that hold a range together. Two simultaneous
 // failures stop a range only if they share a copyset, so the initial layout uses
-// few copysets and moves prefer those that exist.
+// few copysets and moves prefer the copysets that exist.
 //
 // Each node sends and receives at most maxCopiesPerNode replicas at a time.
 //

@@ -171,7 +171,7 @@ func removeLearner(ctx context.Context, replica *replication.Replica, nodeID uin
 }
 
 // addVoter adds a learner on targetNodeID, and makes it a voter once it has
-// caught up. That voter replaces the one on replacedNodeID, unless that is 0.
+// caught up. replacedNodeID voter replaces the one on replacedNodeID, unless that is 0.
 // A failure may leave the learner behind, for the coordinator to remove.
 func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, generation, targetNodeID, replacedNodeID uint64) error {
 	if targetNodeID == 0 || replica.GetDescriptor().FindReplica(targetNodeID) != nil {

@@ -36,7 +36,8 @@ func (m *model) planMerges(view View) {
 	isMerging := map[*rangeModel]bool{}
 	for _, pair := range pairs {
 		left, right := pair.left, pair.right
-		if isMerging[left] || isMerging[right] || !left.mayMerge() || !right.mayMerge() || len(left.voters) != len(right.voters) {
+		isMergeable := left.mayMerge() && right.mayMerge() && len(left.voters) == len(right.voters)
+		if !isMergeable || isMerging[left] || isMerging[right] {
 			continue
 		}
 		mustWait := !left.isChangeable || !right.isChangeable || max(left.leader.transferCount, right.leader.transferCount) >= maxTransfersPerNode

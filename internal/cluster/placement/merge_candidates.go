@@ -39,14 +39,15 @@ func newMergeCandidates(policy MergePolicy) *mergeCandidates {
 	return c
 }
 
-// selectBoundaries records the candidates of view, and returns those that have lasted for the policy's delay.
+// selectBoundaries records the candidates of view, and returns the candidates that have lasted for the policy's delay.
 func (c *mergeCandidates) selectBoundaries(view View, now time.Time) (isDue map[uint64]bool) {
 	m, previousStartTimes := buildModel(view), c.startTimes
 	isDue, c.startTimes = map[uint64]bool{}, map[uint64]time.Time{}
 	for _, pair := range m.listMergeablePairs() {
 		boundary := pair.getBoundary()
 		isSmall := pair.getSizeBytes() < c.policy.SplitBytes/mergeSizeDivisor
-		if !isSmall || pair.left.isBusy() || pair.right.isBusy() || c.isInitialBoundary[boundary] || m.exceedsCodedWidth(pair) {
+		isBusy := pair.left.isBusy() || pair.right.isBusy()
+		if !isSmall || isBusy || c.isInitialBoundary[boundary] || m.exceedsCodedWidth(pair) {
 			continue
 		}
 		startTime, wasCandidate := previousStartTimes[boundary]

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxCopiesPerNode limits the replicas that a node is sending, and those that it is receiving.
+	// maxCopiesPerNode limits the replicas that a node is sending, and the replicas that it is receiving.
 	maxCopiesPerNode = 2
 	// maxTransfersPerNode limits the actions that copy no data, at each node that they involve.
 	maxTransfersPerNode = 8
@@ -76,7 +76,11 @@ func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceN
 
 // canHold reports whether node is eligible for a new voter of r, regardless of failure domains and throttling.
 func (n *nodeModel) canHold(r *rangeModel) bool {
-	return n.isServing() && !r.hasVoter(n) && (n.availableBytes >= r.sizeBytes+capacity.ReplicaMarginBytes || n.availableBytes > 0 && r.hasFormerReplica(n))
+	return n.isServing() && !r.hasVoter(n) && n.hasSpaceForReplica(r)
+}
+
+func (n *nodeModel) hasSpaceForReplica(r *rangeModel) bool {
+	return n.availableBytes >= r.sizeBytes+capacity.ReplicaMarginBytes || n.availableBytes > 0 && r.hasFormerReplica(n)
 }
 
 // hasFormerReplica reports whether a recovery has taken r from node, which then retains its payloads.

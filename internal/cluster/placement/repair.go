@@ -24,7 +24,7 @@ func (m *model) planLearnerRemovals() {
 	}
 }
 
-// planRepairs restores the voters of lost nodes first, because those of decommissioned nodes usually still work.
+// planRepairs restores the voters of lost nodes first, because the voters of decommissioned nodes usually still work.
 // It begins with the ranges that survive the fewest further failures.
 func (m *model) planRepairs() {
 	ranges := slices.DeleteFunc(slices.Clone(m.ranges), func(r *rangeModel) bool { return r.countLiveVoters() >= max(len(r.voters), m.getExpectedVoterCount(r)) })

@@ -83,7 +83,7 @@ func (s *replicaInventory) listNodes() []*wire.NodeRecord {
 	})
 }
 
-// selectLostNodes skips a node that answers at the address of a lost one, because that has replaced the disk.
+// selectLostNodes skips a node that answers at the address of a lost one, because the answering node has replaced the disk.
 func (s *replicaInventory) selectLostNodes(names []string) (lostNodes []*wire.NodeRecord, err error) {
 	for _, name := range names {
 		matches := slices.DeleteFunc(s.listNodes(), func(node *wire.NodeRecord) bool { return !lifecycle.HasName(node, name) })

@@ -81,7 +81,7 @@ type countChecker struct {
 	timestamp int64
 }
 
-// findIntactTimestamp returns the timestamp of the stat key if that counts keys like key and none is missing, and otherwise 0.
+// findIntactTimestamp returns the timestamp of the stat key if the stat key counts keys like key and none is missing, and otherwise 0.
 func (c *countChecker) findIntactTimestamp(inode uint64, key []byte) int64 {
 	prefix, isEntry := schema.EntryPrefix(), bytes.HasPrefix(key, schema.EntryPrefix())
 	if !isEntry {

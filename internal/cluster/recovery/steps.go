@@ -84,7 +84,7 @@ func (l intervalList) markIncomplete(replicas []*wire.ReplicaPosition) {
 }
 
 // selectLatestRows makes the replica with the latest rows the source of each incomplete interval
-// of metadata, even if it lacks some. It takes those from the others. The keys of chunks are rebuilt from the stored parts instead.
+// of metadata, even if it lacks some. It takes the missing rows from the others. The keys of chunks are rebuilt from the stored parts instead.
 func (l intervalList) selectLatestRows(replicas []*wire.ReplicaPosition) {
 	for _, replica := range replicas {
 		covered := l.findWithin(replica.Range)
@@ -184,7 +184,7 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 	return append(sourceSteps, otherSteps...), nil
 }
 
-// buildRanges returns the new ranges by their source. Those without a surviving replica have the key nil.
+// buildRanges returns the new ranges by their source. Ranges without a surviving replica have the key nil.
 func (l intervalList) buildRanges() map[*wire.ReplicaPosition][]*wire.RangeDescriptor {
 	var highestNumber uint64
 	for _, i := range l {

@@ -81,7 +81,8 @@ func Parse(value string) (List, error) {
 		isKnown := entry.Tag <= TagOther && entry.Tag&(entry.Tag-1) == 0
 		isNamed := entry.Tag&namedTags != 0
 		isInOrder := entry.Tag > previousTag || entry.Tag == previousTag && isNamed
-		if !isKnown || !isInOrder || entry.Permissions > 7 || isNamed && entry.ID == undefinedID {
+		lacksID := isNamed && entry.ID == undefinedID
+		if !isKnown || !isInOrder || entry.Permissions > 7 || lacksID {
 			return "", fmt.Errorf("ACL entry %d, %+v, is invalid or out of order: %w", len(entries), entry, syscall.EINVAL)
 		}
 		entries, previousTag, tags = append(entries, entry), entry.Tag, tags|entry.Tag

@@ -55,7 +55,7 @@ func (s *Store) appendInline(ctx context.Context, inode uint64, request WriteReq
 	return s.commitInline(ctx, buildChange(inode, request, extent))
 }
 
-// buildSharedChange lets the leader join the append with those of other clients. Near the
+// buildSharedChange lets the leader join the append with the appends of other clients. Near the
 // largest file size it fails with ErrTooLarge although the append alone may fit.
 func buildSharedChange(inode uint64, request WriteRequest, extent *wire.Extent) change {
 	write := buildChange(inode, request, extent)

@@ -25,7 +25,7 @@ const (
 
 // cache holds source bytes that were prefetched or read by small calls. They are immutable, so it is never invalidated.
 //
-// A prefetch may evict consumed entries, but not those that another reader is
+// A prefetch may evict consumed entries, but not the entries that another reader is
 // about to read. When the cache is too small for its readers, their readahead
 // therefore shrinks, and no byte is fetched twice.
 //

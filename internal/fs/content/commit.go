@@ -45,7 +45,7 @@ type change struct {
 	mutations []*wire.Operation
 	// appendLength is the number of bytes that mutations append.
 	appendLength int64
-	// mayShareCommand is that of wire.Transaction.
+	// mayShareCommand is the field of the same name in wire.Transaction.
 	mayShareCommand bool
 	// callerOperations run last.
 	callerOperations []*wire.Operation

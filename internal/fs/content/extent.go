@@ -56,7 +56,7 @@ func FindOverlapping(extents []*wire.Extent, offset, endOffset int64) []*wire.Ex
 // offsets. They are sorted, and neither overlap nor touch.
 type intervalSet []*wire.Extent
 
-// insertExtent joins extent to those that it touches or overlaps, and returns the change in the number of extents.
+// insertExtent joins extent to the extents that it touches or overlaps, and returns the change in the number of extents.
 func (s *intervalSet) insertExtent(extent *wire.Extent) int {
 	extents := *s
 	firstIndex := sort.Search(len(extents), func(index int) bool { return extents[index].GetEndOffset() >= extent.Offset })

@@ -34,7 +34,7 @@ const (
 type cursor struct {
 	pattern scanPattern
 	first   span
-	// stride is the distance from the offset of the read before first to that of first.
+	// stride is the distance from the offset of the read before first to the offset of first.
 	stride int64
 	// readPosition is the end of the farthest read, and plannedPosition that of the readahead.
 	readPosition, plannedPosition int64

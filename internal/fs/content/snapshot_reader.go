@@ -65,7 +65,7 @@ func (r *SnapshotReader) ReadWithoutReadahead(ctx context.Context, destination [
 	return len(destination), nil
 }
 
-// readExtents reports the deletion of the snapshot, if that explains missing bytes.
+// readExtents reports the deletion of the snapshot, if the deletion explains missing bytes.
 func (r *SnapshotReader) readExtents(ctx context.Context, extents []*wire.Extent, destination []byte, offset int64) error {
 	err := r.store.ReadExtents(ctx, r.inode, extents, destination, offset)
 	if errors.Is(err, kvclient.ErrBytesMissing) {

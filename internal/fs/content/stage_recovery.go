@@ -20,7 +20,7 @@ type stagedGroups struct {
 	mutex sync.Mutex
 	// No range had been recovered at confirmedTime, which is at first that of the first acknowledgement.
 	confirmedTime clock.Instant
-	// recoveryNumbers holds that of each group's range at its first acknowledgement.
+	// recoveryNumbers holds the recovery number of each group's range at its first acknowledgement.
 	recoveryNumbers map[uint64]uint64
 }
 

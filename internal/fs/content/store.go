@@ -67,7 +67,7 @@ type Config struct {
 	DiskCache *diskcache.Cache
 	// RequiresCode makes staging fail with chunkclient.ErrNotCoded instead of falling back to the replicated space.
 	RequiresCode bool
-	// IsBackground makes the staged chunks yield to those of clients at each node.
+	// IsBackground makes the staged chunks yield to the chunks of clients at each node.
 	IsBackground bool
 	Relocation   Relocation
 }

@@ -43,7 +43,7 @@ type holder struct {
 	// blockedCount is the number of writes that wait for budget.
 	blockedCount atomic.Int32
 	startTime    time.Time
-	// progress is that of the requests of the background task.
+	// progress is the progress of the requests of the background task.
 	progress *clock.CallProgress
 	// accepting ends when ending is set.
 	accepting     context.Context
@@ -78,7 +78,7 @@ type holder struct {
 	successor *holder
 }
 
-// startHolder returns nil if the manager is closed. result is that of the commit that was granted the delegation of log.
+// startHolder returns nil if the manager is closed. result is the result of the commit that was granted the delegation of log.
 func startHolder(stream *Stream, log *openLog, lockSessionID uint64, result *content.Result) *holder {
 	m := stream.manager
 	if !m.tasks.BeginTask() {

@@ -39,7 +39,7 @@ var errNotApplied = errors.New("the delegation did not take the write")
 type Stream struct {
 	manager *Manager
 	inode   uint64
-	// lastWriteLength is that of the write that began last.
+	// lastWriteLength is the length of the write that began last.
 	lastWriteLength atomic.Int64
 
 	mutex sync.Mutex

@@ -46,7 +46,7 @@ type groupSummary struct {
 	access, stat            *wire.Value
 	hasOrphanRecord         bool
 	entryCount, extentCount int64
-	// endOffset is that of the last extent.
+	// endOffset is the end offset of the last extent.
 	endOffset int64
 }
 

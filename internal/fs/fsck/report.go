@@ -58,7 +58,7 @@ func (p Problem) String() string {
 
 // Report is the result of a check that ran to its end.
 type Report struct {
-	// Timestamp is that of the snapshot.
+	// Timestamp is the timestamp of the snapshot.
 	Timestamp      int64 `json:"timestamp"`
 	InodeCount     int64 `json:"inode_count"`
 	DirectoryCount int64 `json:"directory_count"`

@@ -127,7 +127,7 @@ func (c *Collector) buildCompactionEpilogue(ctx context.Context, inode uint64, p
 		operations = append(operations, content.BuildReplace(inode, joined, page))
 	}
 	if !page.IsTruncated {
-		// The guards are the negation of those with which writers set the mark, and
+		// The guards are the negation of the conditions with which writers set the mark, and
 		// the log orders both, so a header above a threshold is always marked.
 		operations = append(operations, kvclient.Check(inode, schema.StatKey()).WithoutMark().
 			WithGuards(kvclient.FieldAtMost(wire.ExtentFieldInlineBytes, content.CompactionBytes), kvclient.FieldAtMost(wire.ExtentFieldInlineCount, content.CompactionCount)))

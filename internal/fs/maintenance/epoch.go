@@ -22,7 +22,7 @@ const (
 	// sessionTimeoutEpochs is the lag after which a session expires. An epoch ends only after every
 	// session group has been read or recorded as unavailable, so an outage does not count.
 	sessionTimeoutEpochs = 11
-	// A session group is unavailable after groupOutageTimeout, and until it answers a probe. An epoch waits groupProbeTimeout for that.
+	// A session group is unavailable after groupOutageTimeout, and until it answers a probe. An epoch waits groupProbeTimeout for the answer.
 	groupOutageTimeout = 2 * time.Second
 	groupProbeTimeout  = 200 * time.Millisecond
 	// endedSessionConcurrency bounds the ended sessions that one node removes at once.

@@ -101,7 +101,7 @@ func isBare(header *wire.ReadResult) bool {
 	return stat != nil && !header.IsTruncated && stat.GetField(schema.StatFieldLinkCount) == 0 && stat.GetField(schema.StatFieldXattrCount) == 0
 }
 
-// buildBareDeletion fails unless the inode is still bare, and its pins are those that were read after orphan.
+// buildBareDeletion fails unless the inode is still bare, and its pins are the pins that were read after orphan.
 func buildBareDeletion(inode uint64, orphan *wire.Value) []*wire.Operation {
 	return slices.Concat(buildInodeDeletion(inode), []*wire.Operation{
 		kvclient.Check(inode, schema.OrphanKey(), kvclient.IsUnchanged(orphan)),

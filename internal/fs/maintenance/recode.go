@@ -49,7 +49,7 @@ type recoder struct {
 type recodeState struct {
 	// finishedIndex is the applied index at which the range had nothing to rewrite, or 0.
 	finishedIndex uint64
-	// newestTimestamp is that of its newest intent. It tells the age of an intent without a comparison of clocks.
+	// newestTimestamp is the timestamp of its newest intent. It tells the age of an intent without a comparison of clocks.
 	newestTimestamp int64
 }
 

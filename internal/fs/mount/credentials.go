@@ -155,7 +155,7 @@ func getChangeCredentials(header *fuse.InHeader, checkedNodes, lockedDirectories
 	return credentials
 }
 
-// getUmask returns the umask in the request that begins with header, or 0 if that creates no inode with a mode.
+// getUmask returns the umask in the request that begins with header, or 0 if the request creates no inode with a mode.
 func getUmask(header *fuse.InHeader) uint32 {
 	switch fusedev.GetOperationName(header.Opcode) {
 	case "create", "tmpfile":

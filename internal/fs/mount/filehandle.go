@@ -16,7 +16,7 @@ import (
 const (
 	// kernelExecuteFlag marks the open of a program (__FMODE_EXEC).
 	kernelExecuteFlag = 0x20
-	// gateHandleFlag separates the IDs of server.gateFiles from those of server.files. By itself, it is the ID of a handle without any state.
+	// gateHandleFlag separates the IDs of server.gateFiles from the IDs of server.files. By itself, it is the ID of a handle without any state.
 	gateHandleFlag = 1 << 63
 )
 
@@ -24,7 +24,7 @@ const (
 type fileHandle struct {
 	node *node
 	file *fs.File
-	// flags are those of the open.
+	// flags are the flags of the open.
 	flags uint32
 	// isBuffered reports that reads use the page cache. See sizecache/bufferedread.go.
 	isBuffered bool

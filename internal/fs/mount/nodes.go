@@ -16,7 +16,7 @@ type node struct {
 	regularFileState
 }
 
-// getNode returns the node of entry, or nil if that is nil.
+// getNode returns the node of entry, or nil if entry is nil.
 func getNode(entry *dentry.Node) *node {
 	if entry == nil {
 		return nil
@@ -27,7 +27,7 @@ func getNode(entry *dentry.Node) *node {
 // findNode returns the node with nodeID, or nil.
 func (s *server) findNode(nodeID uint64) *node { return getNode(s.nodes.FindNode(nodeID)) }
 
-// getLocation returns that of name in the directory n.
+// getLocation returns the location of name in the directory n.
 func (n *node) getLocation(name string) dentry.Location {
 	return dentry.Location{Parent: n.Node, Name: name}
 }

@@ -40,7 +40,7 @@ func (s *server) answerOwnStat(ctx context.Context, call *ownCall, target *node)
 	return target.LastAttributes.Load(), nil
 }
 
-// answerGateStat reports whether it has answered the GETATTR with header, because that comes from the read gate.
+// answerGateStat reports whether it has answered the GETATTR with header, because the request comes from the read gate.
 func (s *server) answerGateStat(header *fuse.InHeader, out *fuse.Attr) bool {
 	if !s.gate.IsOwnThread(header.Pid) {
 		return false

@@ -28,7 +28,7 @@ func makePermissions(attributes *fs.Attributes) permissions {
 	return permissions{attributes.Mode, attributes.UserID, attributes.GroupID, attributes.ACLs.Access}
 }
 
-// The bits of findDifference beyond those of a mode.
+// The bits of findDifference beyond the bits of a mode.
 const (
 	aclDifference     = 1 << 29
 	userIDDifference  = 1 << 30
@@ -98,7 +98,8 @@ func (p *permissionState) recordReply(attributes *fs.Attributes, isLocalChange b
 // of the next one needs. It reports whether that check has become certain to use the last owner.
 func (p *permissionState) confirmOwner() bool {
 	change, last := p.lastOwnerChange.Load(), p.last.Load()
-	return change != nil && last.userID == change.userID && last.isCached.Load() && !last.isPresumed.Load() && p.lastOwnerChange.CompareAndSwap(change, nil)
+	isConfirmed := change != nil && last.userID == change.userID && last.isCached.Load() && !last.isPresumed.Load()
+	return isConfirmed && p.lastOwnerChange.CompareAndSwap(change, nil)
 }
 
 // preparePermissionCheck precedes the reply to a GETATTR with attributes.

@@ -57,7 +57,7 @@ type queuedCalls struct {
 type queuedCall struct {
 	call      caller.BlockedCall
 	startTime time.Time
-	// intervalNumber is that in which the thread was last seen waiting.
+	// intervalNumber is the interval in which the thread was last seen waiting.
 	intervalNumber int
 	isBeingRead    bool
 }

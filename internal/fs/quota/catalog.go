@@ -167,7 +167,7 @@ func (c *Catalog) listProjects(ctx context.Context) ([]Project, error) {
 	return projects, err
 }
 
-// findPath returns the current path of the directory of quota, which is empty if that has been removed. It lists directories only after a rename.
+// findPath returns the current path of the directory of quota, which is empty if the directory has been removed. It lists directories only after a rename.
 func (c *Catalog) findPath(ctx context.Context, quota *wire.Quota) (string, error) {
 	if directory, isCanonical, err := c.projects.ResolveDirectory(ctx, string(quota.Path)); isCanonical && directory == quota.Project || fs.GetErrno(err) == syscall.EIO {
 		return string(quota.Path), err

@@ -16,7 +16,7 @@ type reportSet []sourcedReport
 
 type sourcedReport struct {
 	*wire.UsageReport
-	// address is that of the reporting node, if it is known.
+	// address is the address of the reporting node, if it is known.
 	address string
 }
 

@@ -16,7 +16,7 @@ const (
 	ChunkSize = 4 << 20
 	// StripeSize is the number of consecutive bytes that share a data group.
 	StripeSize = 4 * ChunkSize
-	// FirstRelocatedOffset begins the source offsets from which a writer draws those of a relocated stripe.
+	// FirstRelocatedOffset begins the source offsets from which a writer draws the offsets of a relocated stripe.
 	FirstRelocatedOffset = 1 << 61
 )
 

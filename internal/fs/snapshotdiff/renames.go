@@ -53,7 +53,7 @@ func (c *Change) replacesFile() bool {
 	return !keepsInode && !c.GetAttributes().IsDirectory()
 }
 
-// ListFiles returns the paths that a mirror of the regular files must delete, and those that it must then copy. Both are sorted.
+// ListFiles returns the paths that a mirror of the regular files must delete, and the paths that it must then copy. Both are sorted.
 func ListFiles(changes []*Change) (removedPaths, changedPaths []string) {
 	for _, change := range changes {
 		switch {

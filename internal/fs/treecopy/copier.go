@@ -28,7 +28,7 @@ type Options struct {
 	ShardIndex, ShardCount int
 	// KeepsNewer leaves each destination file that was modified later than its source, and the metadata of each complete entry.
 	KeepsNewer bool
-	// Verifies compares the bytes of each file with its source, also those of a file that seems complete.
+	// Verifies compares the bytes of each file with its source, also the bytes of a file that seems complete.
 	Verifies bool
 	// OmittedXattrs holds patterns of path.Match.
 	OmittedXattrs []string

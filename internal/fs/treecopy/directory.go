@@ -37,7 +37,7 @@ type writableDirectory interface {
 	createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (*entry, error)
 	// createLink atomically makes target a link to original, which is at originalPath below the destination.
 	createLink(ctx context.Context, target targetName, original *entry, originalPath string) error
-	// removeTemporaryFiles removes those of entries that a killed copy of the same shard has left, unless the source has them too.
+	// removeTemporaryFiles removes the files in entries that a killed copy of the same shard has left, unless the source has them too.
 	// It reports each one that it must keep as a displacedFileError.
 	removeTemporaryFiles(entries, sourceEntries map[string]*entry) error
 	// syncFilesystem makes every earlier change durable.
@@ -64,7 +64,7 @@ type writableInode interface {
 	removeXattr(ctx context.Context, name string) error
 }
 
-// file is a regular file that is open for reading. Its methods are those of fs.SnapshotReader.
+// file is a regular file that is open for reading. Its methods are the methods of fs.SnapshotReader.
 type file interface {
 	ReadAt(ctx context.Context, destination []byte, offset int64) (int, error)
 	SeekData(ctx context.Context, offset int64) (int64, error)

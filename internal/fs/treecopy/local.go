@@ -18,7 +18,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
-// OpenLocal returns the location of path, which need not exist. It follows a symbolic link. shardIndex is that of Options.
+// OpenLocal returns the location of path, which need not exist. It follows a symbolic link. shardIndex is the field of the same name in Options.
 func OpenLocal(path string, shardIndex int) (Location, error) {
 	if resolvedPath, err := filepath.EvalSymlinks(path); err == nil {
 		path = resolvedPath

@@ -31,7 +31,7 @@ func CheckOverwrite(path string) error {
 	return nil
 }
 
-// PrepareOverwrite gives the complete file replacement the owner, the mode and the extended attributes of the local file at path, if that exists.
+// PrepareOverwrite gives the complete file replacement the owner, the mode and the extended attributes of the local file at path, if the file exists.
 func PrepareOverwrite(path string, replacement *os.File) error {
 	existing, err := openDescriptor(path, 0)
 	if errors.Is(err, unix.ENOENT) {

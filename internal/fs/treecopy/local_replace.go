@@ -52,7 +52,7 @@ func (d localDirectory) renameExclusively(target targetName, oldName, newName st
 	return d.removeTemporaryFile(target, oldName, nil)
 }
 
-// replaceEntry lets create complete an entry under a temporary path, and moves it to target if target.replacement allows that.
+// replaceEntry lets create complete an entry under a temporary path, and moves it to target if target.replacement allows the move.
 func (d localDirectory) replaceEntry(target targetName, create func(temporaryPath string) error) error {
 	temporaryName := d.temporaryPrefix + rand.Text()
 	err := create(d.getChildPath(temporaryName))

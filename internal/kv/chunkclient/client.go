@@ -79,7 +79,7 @@ func New(kv *kvclient.Client) *Client {
 	}
 }
 
-// NewBackgroundClient is New for a client whose writes yield to those of others.
+// NewBackgroundClient is New for a client whose writes yield to the writes of others.
 func NewBackgroundClient(kv *kvclient.Client) *Client {
 	c := New(kv)
 	c.isBackground = true

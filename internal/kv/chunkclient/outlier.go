@@ -8,7 +8,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// An outlier is a node that is far slower than the other members of a range, while those have spare capacity.
+// An outlier is a node that is far slower than the other members of a range, while the other members have spare capacity.
 // The bytes that avoid an outlier load only unsaturated nodes, so hedgeBudget does not limit them.
 const (
 	// A member is an outlier if its fragment follows all others by minOutlierDelay, and by outlierFactor times their duration.

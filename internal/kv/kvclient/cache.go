@@ -136,7 +136,7 @@ func (c *leaseCache) addEntry(key cacheKey) *cacheEntry {
 	return entry
 }
 
-// selectResult answers read from a leased result, or returns nil if that lacks the extents.
+// selectResult answers read from a leased result, or returns nil if the result lacks the extents.
 func selectResult(leased *wire.ReadResult, read *wire.Read) *wire.ReadResult {
 	result := &wire.ReadResult{Value: leased.Value, Timestamp: leased.Timestamp, DelegationId: leased.DelegationId, CheckpointSequence: leased.CheckpointSequence}
 	scan, window := read.GetExtentScan(), leased.Window

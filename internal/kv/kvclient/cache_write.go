@@ -24,7 +24,7 @@ type leaseTarget struct {
 }
 
 // beginWrite stops the caching of the keys that transaction may change. It asks for a new
-// lease on those that are leased now, and on those of the operations in leasedOperations.
+// lease on the keys that are leased now, and on the keys of the operations in leasedOperations.
 func (c *leaseCache) beginWrite(transaction *wire.Transaction, leasedOperations []*wire.Operation) cachedWrite {
 	write := cachedWrite{cache: c}
 	if c == nil {

@@ -8,7 +8,7 @@ import (
 
 type commitCheckKey struct{ id wire.RequestKey }
 
-// WithCommitCheck makes the Commit of id call check before each attempt, and fail if that does.
+// WithCommitCheck makes the Commit of id call check before each attempt, and fail if check does.
 func WithCommitCheck(ctx context.Context, id *wire.RequestID, check func(context.Context) error) context.Context {
 	return context.WithValue(ctx, commitCheckKey{id.GetKey()}, check)
 }

@@ -21,7 +21,7 @@ type Holder interface {
 	// WaitForRecords returns the records that no checkpoint covered at the time of
 	// the call, once they are all durable. isHeld is false once the delegation has ended.
 	WaitForRecords(ctx context.Context) (records []*wire.LogRecord, isHeld bool, err error)
-	// Return ends the delegation, and waits for that.
+	// Return ends the delegation, and waits for the end.
 	Return(ctx context.Context) error
 }
 
@@ -138,7 +138,7 @@ func overlayScan(result *wire.ReadResult, scan *wire.ExtentScan, records []*wire
 }
 
 // NewTimestamp returns the timestamp of a record. It exceeds every one that the client has seen, and
-// those of later commits exceed it. It advances the last response's timestamp by the time since then.
+// the timestamps of later commits exceed it. It advances the last response's timestamp by the time since then.
 func (c *Client) NewTimestamp() int64 {
 	estimate := c.timestampOffset.Load() + discountElapsed(time.Since(c.startTime))
 	for {

@@ -33,7 +33,7 @@ type keyFilter struct {
 	// Until expiry it has the hash of every existing key.
 	hashes map[uint32]struct{}
 	expiry clock.Instant
-	// timestamp is that of the scan's snapshot.
+	// timestamp is the timestamp of the scan's snapshot.
 	timestamp int64
 	// requestTime is when the filter was created, or its scan or last renewal was sent.
 	requestTime clock.Instant

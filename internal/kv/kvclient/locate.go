@@ -144,7 +144,7 @@ func (c *Client) findRoute(ctx context.Context, group uint64) (*wire.Route, erro
 	}
 }
 
-// FindRecoveryNumber returns that of the known route of group.
+// FindRecoveryNumber returns the recovery number of the known route of group.
 func (c *Client) FindRecoveryNumber(ctx context.Context, group uint64) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()

@@ -10,7 +10,7 @@ import (
 // one pair in 16 million shares them, and 40 random bits separate the IDs of one owner.
 const ownerMask uint64 = 0xffffff << 40
 
-// NewID returns a random ID, such as that of a session, which is never 0 and belongs to Config.OwnerID.
+// NewID returns a random ID, such as the ID of a session, which is never 0 and belongs to Config.OwnerID.
 func (c *Client) NewID() uint64 { return generateID(c.ownerID) }
 
 // IsReadOnly reports whether the nodes refuse this client's writes.

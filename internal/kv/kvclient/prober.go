@@ -21,7 +21,7 @@ const (
 
 // proberTable limits the retries of a client to one sequence for each unavailable range, whatever the number of calls.
 //
-// A prober repeats an empty read until a leader answers, and the range's calls wait for that. None of
+// A prober repeats an empty read until a leader answers, and the range's calls wait for the answer. None of
 // those calls can be the probe, because the leader may hold a call for a lock or a watch.
 type proberTable struct {
 	client *Client

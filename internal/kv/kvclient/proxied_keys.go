@@ -42,7 +42,7 @@ type proxiedKey struct {
 	pending chan struct{}
 }
 
-// proxyRequest is one request to the lease proxy. Its first reads are those of a readBatch at indexes. The others are optional.
+// proxyRequest is one request to the lease proxy. Its first reads are the reads of a readBatch at indexes. The others are optional.
 type proxyRequest struct {
 	indexes  []int
 	reads    []*wire.Read
@@ -158,7 +158,7 @@ func (c *leaseCache) planProxyRequest(batch *readBatch, indexes []int) (request 
 	return request, directIndexes, pending
 }
 
-// findProxiedKey returns nil if read needs the leader. A proxy has no extents, but its lease on their header covers those that the client has.
+// findProxiedKey returns nil if read needs the leader. A proxy has no extents, but its lease on their header covers the extents that the client has.
 func (c *leaseCache) findProxiedKey(read *wire.Read, entry *cacheEntry) *proxiedKey {
 	key := cacheKey{read.Group, string(read.Key)}
 	proxied := c.proxiedKeys[key]

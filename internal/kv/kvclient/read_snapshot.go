@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// holdRenewalInterval is a fraction of the time after which a leader releases a silent hold.
+	// holdRenewalInterval is a fraction of the time after which a leader releases an unrenewed hold.
 	holdRenewalInterval = 10 * time.Second
 	// firstRenewalDelay is short, because a range orders the increments of a held key strictly until
 	// a renewal has told it the snapshot's timestamp. Most holds of one range end sooner.

@@ -22,7 +22,7 @@ const (
 type extensionState struct {
 	// desiredExtension is for the next registration. It falls only to 0.
 	desiredExtension time.Duration
-	// storedExtension is that of the last registration that has succeeded.
+	// storedExtension is the extension of the last registration that has succeeded.
 	storedExtension time.Duration
 	// extension is for the next request. It is at most the other two, so no registration in progress stores less.
 	// Subscription.expiry depends on no longer one, because a leader deletes the key at the end of its own last grant.
@@ -36,7 +36,7 @@ type extensionState struct {
 }
 
 // observeRenewal takes the duration of the attempt that a leader has answered. It reports whether the
-// extension has ended. The caller must then reduce its expiry to that of the grant without the extension.
+// extension has ended. The caller must then reduce its expiry to the expiry of the grant without the extension.
 func (e *extensionState) observeRenewal(duration time.Duration, isExtended bool) (hasEnded bool) {
 	if duration >= minSlowRenewalDuration {
 		e.slowRenewalCount, e.fastRenewalCount = e.slowRenewalCount+1, 0

@@ -48,7 +48,7 @@ func (w *expiredWindows) takeResult(key cacheKey) *wire.ReadResult {
 }
 
 // hasSameExtents reports whether the window of previous, which may be nil, also belongs to result.
-// Every change to the extents makes a new version of their header, unless that is delegated.
+// Every change to the extents makes a new version of their header, unless the header is delegated.
 func hasSameExtents(previous, result *wire.ReadResult) bool {
 	return previous.GetDelegationId() == nil && result.DelegationId == nil &&
 		previous.GetValue().GetTimestamp() == result.Value.GetTimestamp() && slices.Equal(previous.GetValue().GetFields(), result.Value.GetFields())

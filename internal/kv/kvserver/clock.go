@@ -25,9 +25,9 @@ const (
 	maxBaseTimestamp = math.MaxInt64 - 1<<52
 )
 
-// nodeClock proposes timestamps: its base, or the highest timestamp seen if that is higher.
+// nodeClock proposes timestamps: its base, or the highest timestamp seen if the timestamp is higher.
 //
-// The base is the wall time on which the node agrees with its peers, plus the timestamp offset. That is 0
+// The base is the wall time on which the node agrees with its peers, plus the timestamp offset. The offset is 0
 // unless most clocks were once ahead. Timestamps cannot return then, so they continue at a constant
 // distance from the time, which SET_TO_TIMESTAMP subtracts again.
 type nodeClock struct {

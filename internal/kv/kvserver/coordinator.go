@@ -18,7 +18,7 @@ import (
 const maxParallelParticipants = 64
 
 // attemptTimeout makes a coordinator that cannot reach one participant release the others.
-// Its round trips are those of a new connection, a prepare and two replications.
+// Its round trips are the round trips of a new connection, a prepare and two replications.
 var attemptTimeout = detector.Timeout{Base: 3 * time.Second, RoundTripCount: 6}
 
 // participant is the part of a transaction in one group of another range.
@@ -80,7 +80,7 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 		}
 	})
 	if err != nil && ctx.Err() == nil && attemptContext.Err() != nil {
-		// The shared locks of the next attempt would coexist with those of this one.
+		// The shared locks of the next attempt would coexist with the locks of this one.
 		// The older transaction that wounded it would then never find its keys unlocked.
 		select {
 		case <-released:

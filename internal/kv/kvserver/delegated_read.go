@@ -106,12 +106,12 @@ func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) (
 	}
 }
 
-// labelResults marks the results of the holder, takes the leases from those of
+// labelResults marks the results of the holder, takes the leases from the results of
 // other clients, and returns the indexes of the results that need their log's tail.
 func (d *delegatedReads) labelResults(results []*wire.ReadResult) (incompleteIndexes []int) {
 	for index, delegation := range d.delegations {
 		read, result := d.request.Reads[index], results[index]
-		// The timestamp of a checkpoint's entry can exceed those of later records.
+		// The timestamp of a checkpoint's entry can exceed the timestamps of later records.
 		result.Value = &wire.Value{Timestamp: delegation.VersionTimestamp, Data: result.Value.GetData(), Fields: result.Value.GetFields()}
 		switch {
 		case read.GetSubscribe() != nil:

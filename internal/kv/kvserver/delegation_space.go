@@ -49,12 +49,12 @@ type bufferPromise struct {
 }
 
 // delegationSpace chooses the buffer limits of the delegations that a node leads.
-// The tally of this node stands for those of the other replicas, whose available bytes exclude their own.
+// The tally of this node stands for the totals of the other replicas, whose available bytes exclude their own.
 type delegationSpace struct {
 	mutex sync.Mutex
 	// tally is the last count over the node's replicas, plus promises.
 	tally delegationTally
-	// promises holds those that the count may lack. The value is true once the proposal has applied or failed.
+	// promises holds the promises that the count may lack. The value is true once the proposal has applied or failed.
 	promises map[*bufferPromise]bool
 }
 

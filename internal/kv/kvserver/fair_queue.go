@@ -24,7 +24,7 @@ const (
 type fairQueue struct {
 	mutex   sync.Mutex
 	senders map[uint64]*senderQueue
-	// quietTime is that of the last commit of a quiet sender beside those of another.
+	// quietTime is the time of the last commit of a quiet sender beside the commits of another.
 	quietTime time.Time
 }
 

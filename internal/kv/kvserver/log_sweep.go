@@ -39,7 +39,7 @@ func (s *Store) listDataReplicas() []*replication.Replica {
 	})
 }
 
-// visitLogKeys calls visit under the read lock of replica. It fails if that is removed or lacks rows.
+// visitLogKeys calls visit under the read lock of replica. It fails if replica is removed or lacks rows.
 func visitLogKeys(replica *replication.Replica, visit func(*wire.LockRow)) error {
 	return replica.View(func(*wire.RangeDescriptor) error {
 		for row := range getRangeServer(replica).ListLogs() {

@@ -53,7 +53,7 @@ func TestNodeAcknowledgesOnlyUpToTheFirstGap(t *testing.T) {
 			require.Equal(t, step.expectedTail, log.appendToNode(log.nodeIndexes[0], newLogRecord(step.sequence, 4096)).Tail.Sequence)
 		}
 		log.cluster.IsolateNode(log.nodeIndexes[1])
-		require.Nil(t, log.readTail(), "the silent node may have the records too")
+		require.Nil(t, log.readTail(), "the unresponsive node may have the records too")
 		records, err := log.logReader.FenceLog(t.Context(), log.descriptor, 0)
 		require.NoError(t, err)
 		require.Len(t, records, 3)

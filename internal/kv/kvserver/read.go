@@ -20,7 +20,7 @@ const (
 	// Selections are truncated once a response has truncationBytes. It fails beyond maxResponseBytes.
 	truncationBytes  = 16 << 20
 	maxResponseBytes = 48 << 20
-	// A response above unreservedResponseBytes shares the server's budget with those of all clients.
+	// A response above unreservedResponseBytes shares the server's budget with the responses of all clients.
 	unreservedResponseBytes = 16 << 10
 )
 

@@ -85,7 +85,7 @@ func (r *rangeServer) chargeReaderQuota(readerID uint64, writeCount int) bool {
 	return fits
 }
 
-// recountReaderKeys replaces writtenCount of the writes by a scan. Those that are still in flight count from the next one.
+// recountReaderKeys replaces writtenCount of the writes by a scan. Writes that are still in flight count from the next one.
 func (r *rangeServer) recountReaderKeys(readerID uint64, quota *readerQuota, writtenCount int) {
 	descriptor, reader, keyCount := r.replica.GetDescriptor(), mvcc.NewReader(r.store.engine, 0), 0
 	for key := range reader.ScanKeys(mvcc.Span{FirstGroup: descriptor.FirstGroup, LastGroup: descriptor.LastGroup}) {

@@ -18,7 +18,7 @@ import (
 const (
 	// copiedBytesPerTransaction bytes of such copies count as one transaction of reservePacer.
 	copiedBytesPerTransaction = 1 << 10
-	// A leader admits a further copy while those in flight are below the reserve divided by inFlightCopyDivisor.
+	// A leader admits a further copy while the copies in flight are below the reserve divided by inFlightCopyDivisor.
 	inFlightCopyDivisor = 64
 	// Copies may take the reserve divided by copyReserveDivisor. Each byte counts twice, because it also enlarges
 	// the compaction that must fit in the rest.

@@ -75,7 +75,7 @@ func (r *rangeServer) planSplit(descriptor *wire.RangeDescriptor, limits sweepLi
 	return nil
 }
 
-// measureAndSplit scans the range. It corrects the size if that is an estimate, and otherwise splits the range.
+// measureAndSplit scans the range. It corrects the size if the size is an estimate, and otherwise splits the range.
 func (r *rangeServer) measureAndSplit(ctx context.Context) error {
 	var descriptor *wire.RangeDescriptor
 	var state *wire.RangeState

@@ -51,7 +51,7 @@ func getStoredTimestamp(request *wire.RangeRequest) (timestamp int64, isStored b
 	return max(timestamp, request.ObservedTimestamp), true
 }
 
-// fetchClock raises the clock to that of a random node. A client may have its timestamp
+// fetchClock raises the clock to the clock of a random node. A client may have its timestamp
 // from a node that is ahead, and that shares no range with this one or with its peers.
 func (s *Store) fetchClock(ctx context.Context) {
 	// The node's own requests carry the timestamps of the records that it revokes, which an earlier version did not limit.

@@ -14,5 +14,5 @@
 // range. A key that is being written gets no lease. The reads of such a key share the
 // first request that is sent after their arrival, and so remain linearizable.
 //
-// Lock order: Proxy.mutex, then those of readlease.Table.
+// Lock order: Proxy.mutex, then the mutexes of readlease.Table.
 package leaseproxy

@@ -19,7 +19,7 @@ type rangeBounds struct{ firstGroup, lastGroup uint64 }
 
 // rangeQueue serializes the fetches from one range. Proxy.mutex guards it.
 type rangeQueue struct {
-	// keys holds those that clients have recently read.
+	// keys holds the keys that clients have recently read.
 	keys map[readlease.Key]struct{}
 	// next is nil, or has yet to be sent.
 	next       *fetch
@@ -44,7 +44,7 @@ func (p *Proxy) getQueue(bounds rangeBounds) *rangeQueue {
 	return p.ranges[bounds]
 }
 
-// queueFetch returns a fetch of keys that has yet to be sent, or nil if that is full. It needs the mutex.
+// queueFetch returns a fetch of keys that has yet to be sent, or nil if the fetch is full. It needs the mutex.
 func (p *Proxy) queueFetch(queue *rangeQueue, keys []readlease.Key) *fetch {
 	if queue.next == nil {
 		queue.next = &fetch{results: map[readlease.Key]*wire.ReadResult{}, finished: make(chan struct{})}

@@ -64,7 +64,7 @@ func (e *entry) getOwnDuration(now time.Duration) time.Duration {
 // isIdle is true for a nil entry.
 func (e *entry) isIdle(now time.Duration) bool { return e == nil || now-e.useTime > idleTimeout }
 
-// New returns a proxy that enters its grants in table, whose times are those of source. It uses the connections of router.
+// New returns a proxy that enters its grants in table, whose times are the times of source. It uses the connections of router.
 func New(source clock.Clock, table *readlease.Table, router *kvclient.Client) *Proxy {
 	p := &Proxy{clock: source, table: table, entries: map[readlease.Key]*entry{}, ranges: map[rangeBounds]*rangeQueue{}}
 	p.upstream = kvclient.NewUpstream(router, p.forwardRecall)

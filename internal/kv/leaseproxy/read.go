@@ -12,7 +12,7 @@ import (
 // groupRead is the reads of a request that must share a snapshot.
 type groupRead struct {
 	keys []readlease.Key
-	// prefixes holds those of the keys with wire.Read.UsesPrefixLease.
+	// prefixes holds the prefixes of the keys with wire.Read.UsesPrefixLease.
 	prefixes []readlease.Key
 	// results is a part of the request's results.
 	results    []*wire.ReadResult

@@ -93,7 +93,7 @@ func (c *Client) CloseLog(ctx context.Context, log *wire.LogDescriptor) error {
 	return err
 }
 
-// FindLog returns log with those of its nodes that are still members of its range, or nil if it is closed.
+// FindLog returns log with only the nodes that are still members of its range, or nil if it is closed.
 func (c *Client) FindLog(ctx context.Context, log *wire.LogDescriptor) (*wire.LogDescriptor, error) {
 	return c.executeLogKey(ctx, wire.LogKeyRequest_FIND, log)
 }

@@ -20,7 +20,7 @@ const (
 	stalledNodeTimeout = 5 * time.Second
 )
 
-// fenceEvent is the answer of the node nodeID, or if that is 0, a read of the log's key.
+// fenceEvent is the answer of the node nodeID, or if nodeID is 0, a read of the log's key.
 type fenceEvent struct {
 	nodeID uint64
 	reply  *wire.LogReply

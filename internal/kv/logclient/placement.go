@@ -15,7 +15,7 @@ const (
 	logCandidateCount = 32
 	// logReportLifetime is how long the load and the latency of a node count after its last response.
 	logReportLifetime = 10 * time.Second
-	// A node is slow if its appends take minSlowLogLatency, and slowLogFactor times as long as those of a quorum.
+	// A node is slow if its appends take minSlowLogLatency, and slowLogFactor times as long as the appends of a quorum.
 	minSlowLogLatency = 20 * time.Millisecond
 	slowLogFactor     = 4
 )
@@ -80,7 +80,7 @@ func drawDataGroup() uint64 {
 	return wire.FirstDataGroup | rand.Uint64()
 }
 
-// findBestRangeLocked compares the cached ranges from firstGroup on, except those of excludedGroups. It may return nil.
+// findBestRangeLocked compares the cached ranges from firstGroup on, except the ranges of excludedGroups. It may return nil.
 func (t *logTransport) findBestRangeLocked(firstGroup uint64, excludedGroups []uint64) (best *wire.RangeDescriptor, bestCost logCost) {
 	candidateCount := 0
 	for _, startGroup := range []uint64{firstGroup, wire.FirstDataGroup} {

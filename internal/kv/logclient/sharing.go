@@ -22,7 +22,7 @@ type sharedGroup struct {
 	choiceTime time.Time
 }
 
-// findSharedRangeLocked returns the range of t.shared if that takes a further log, and its nodes are as healthy as those with bestCost.
+// findSharedRangeLocked returns the range of t.shared if the range takes a further log, and its nodes are as healthy as the nodes with bestCost.
 func (t *logTransport) findSharedRangeLocked(bestCost logCost, excludedGroups []uint64) *wire.RangeDescriptor {
 	if len(t.nodes) <= maxUnsharedNodeCount || t.shared.logCount >= sharedLogCount || time.Since(t.shared.choiceTime) > logReportLifetime {
 		return nil

@@ -57,7 +57,7 @@ func (s *tailSearch) chooseResult() {
 // new as any that a quorum had synced before the call. Its sequence is 0 if there is none, and its timestamp
 // is 0 if the nodes know only that a checkpoint covers it. It is nil if the log is closed, if too few of
 // its nodes are intact, or if ctx has ended. Each node gets one request for all logs, and more only
-// while two nodes differ and the third is silent.
+// while two nodes differ and the third does not answer.
 func (c *Client) ReadLogTails(ctx context.Context, logs []*wire.LogDescriptor) []*wire.LogRecord {
 	ctx, cancel := context.WithTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()

@@ -127,7 +127,7 @@ type extentMap struct {
 	group     uint64
 	headerKey []byte
 	prefix    []byte
-	// fields are those of the header's new version, which the caller writes.
+	// fields are the fields of the header's new version, which the caller writes.
 	fields []int64
 }
 

@@ -6,7 +6,7 @@ import "github.com/nereidfs/nereid/internal/net/wire"
 const (
 	// RowCost is what each written row adds to the cost, beyond its bytes.
 	RowCost = 1 << 10
-	// visitCost is that of a row that a scan only reads.
+	// visitCost is the cost of a row that a scan only reads.
 	visitCost = RowCost / 8
 )
 
@@ -23,7 +23,7 @@ func (w *Writer) GetRemainders() []*Remainder {
 	return w.remainders
 }
 
-// Resume is Mutate for the operations and the progress of a Remainder. It sets Timestamp to that of their transaction.
+// Resume is Mutate for the operations and the progress of a Remainder. It sets Timestamp to the timestamp of their transaction.
 func (w *Writer) Resume(operations []*wire.Operation, progress *wire.Continuation) (returnedValues []*wire.Value) {
 	w.Timestamp, w.releaseCount = progress.Timestamp, progress.ReleaseCount
 	if !progress.IsStarted {

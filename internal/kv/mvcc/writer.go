@@ -31,7 +31,7 @@ type Writer struct {
 	batch      *engine.Batch
 	references ReferenceCounter
 	observer   Observer
-	// Timestamp is given to each new version. It must exceed that of the version before the transaction.
+	// Timestamp is given to each new version. It must exceed the timestamp of the version before the transaction.
 	Timestamp int64
 	// TimestampOffset is how far timestamps are ahead of the time.
 	TimestampOffset int64

@@ -36,7 +36,7 @@ func (t *arrivalTable) watchKey(id wire.PayloadID) (applied <-chan struct{}, sto
 	}
 }
 
-// observeKey wakes the waiters of a part, and expects its bytes for duration if that is positive.
+// observeKey wakes the waiters of a part, and expects its bytes for duration if duration is positive.
 func (t *arrivalTable) observeKey(id wire.PayloadID, duration time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -26,7 +26,7 @@ func newFragmentCache(maxBytes int64) fragmentCache {
 	return fragmentCache{bytecache.New[wire.PayloadID](bytecache.Config{MinBytes: minCachedBytes, MaxBytes: cmp.Or(maxBytes, minCachedBytes)})}
 }
 
-// readThrough returns [offset, offset+length) of part, from read if that is not cached. The caller must not modify the bytes.
+// readThrough returns [offset, offset+length) of part, from read if the interval is not cached. The caller must not modify the bytes.
 func (c fragmentCache) readThrough(part *wire.PayloadReference, offset, length int, read func(offset, length int) (*buffer.Buffer, error)) (*buffer.Buffer, error) {
 	cached := c.Find(part.GetID(), int64(offset), int64(length))
 	if len(cached.Bytes()) == length {

@@ -81,7 +81,7 @@ func (s *Server) ObserveLoss(lost engine.Span, descriptors []*wire.RangeDescript
 }
 
 // restoreReference writes the row of holder again, so that a recovery finds the chunk even if every replica
-// has lost both of its rows. The index has the whole reference of a copy, but not that of a fragment.
+// has lost both of its rows. The index has the whole reference of a copy, but not the reference of a fragment.
 func (s *Server) restoreReference(batch *engine.Batch, holder []byte, id wire.PayloadID) error {
 	if group, _ := engine.DecodeKey(holder); wire.GetSpace(group) != wire.SpaceReplicated {
 		return nil

@@ -185,8 +185,8 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 		}
 		data, err := payloadclient.RestoreWithLocalParts(ctx, s.config.Client, part.reference, peerSources, target.Index, localParts)
 		if err == nil {
-			// A member's other parts can wait for its backfill, and must leave it the space for those of its own retired store.
-			// So must those of a learner, which let no retired store free anything.
+			// A member's other parts can wait for its backfill, and must leave it the space for the parts of its own retired store.
+			// So must the parts of a learner, which let no retired store free anything.
 			method := payloadclient.MethodStore
 			if member.Role != wire.ReplicaDescriptor_LEARNER && (member.NodeId == s.config.NodeID || target.Index == part.index) {
 				method = methodStoreRetired

@@ -28,7 +28,7 @@ type recallBatch struct {
 	keys     []*wire.Read
 	changes  []*wire.Change
 	isClosed bool
-	// expiry is that of the last grant that the batch recalls.
+	// expiry is the expiry of the last grant that the batch recalls.
 	expiry       time.Duration
 	acknowledged chan struct{}
 }

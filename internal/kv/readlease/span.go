@@ -1,7 +1,7 @@
 package readlease
 
 // A header that is being written gets no lease. A span lease instead covers only the extents in one interval of its map.
-// It follows the same protocol, except that only the writes that overlap it count, including those of its own holder.
+// It follows the same protocol, except that only the writes that overlap it count, including the writes of its own holder.
 
 import (
 	"context"

@@ -69,7 +69,7 @@ func (g grant) isOver(now time.Duration) bool {
 	return g.expiry <= now || g.recall != nil && g.recall.isAcknowledged()
 }
 
-// NewTable returns an empty table. Its times are those of source.ReadMonotonic.
+// NewTable returns an empty table. Its times are the times of source.ReadMonotonic.
 func NewTable(source clock.Clock) *Table {
 	t := &Table{clock: source, seed: maphash.MakeSeed(), holders: map[uint64]*holder{}}
 	for index := range t.shards {
@@ -110,7 +110,7 @@ func (t *Table) Grant(clientID uint64, key Key, expiry time.Duration) bool {
 	return true
 }
 
-// CountHolders counts the clients with a grant on key, including those whose grants have ended since the last DropExpired.
+// CountHolders counts the clients with a grant on key, including the clients whose grants have ended since the last DropExpired.
 func (t *Table) CountHolders(key Key) int {
 	s := t.lockShard(key)
 	defer s.mutex.Unlock()

@@ -30,7 +30,7 @@ func (r *Replica) GetProgressTime(startTime time.Time) time.Time {
 	return appendTime
 }
 
-// recordAppend ignores a message without entries. An append replaces the records of those that it repeats.
+// recordAppend ignores a message without entries. An append replaces the records of the appends that it repeats.
 func (l *leaderState) recordAppend(message *raftpb.Message) {
 	if len(message.Entries) == 0 {
 		return

@@ -54,7 +54,7 @@ func (a *applier) applyEntries(message *raftpb.Message) error {
 	return nil
 }
 
-// applyCommands applies entries in one batch, until that is full or an entry changes
+// applyCommands applies entries in one batch, until the batch is full or an entry changes
 // the descriptor. It returns their number, and the header of such an entry or nil.
 func (a *applier) applyCommands(entries []*raftpb.Entry) (int, *wire.RaftEntryHeader, error) {
 	r := a.replica

@@ -49,7 +49,7 @@
 // order of the descriptor (election.go). A range with nothing to do has no
 // goroutine, and its only message is one probe per follower in idleProbeInterval.
 //
-// A node whose clock is skewed, or whose log syncs far slower than those of its
+// A node whose clock is skewed, or whose log syncs far slower than the logs of its
 // peers, transfers its leadership away and campaigns last (transfer.go).
 //
 // No range stays without a leader, because a replica that lacks one keeps asking:
@@ -75,7 +75,7 @@
 // that has a new ID and a new log. No range ever grows, and no row moves. The leader of both (merge.go)
 //
 //   - freezes the right range, with a descriptor that names the generation of the left one,
-//   - waits until every member has durably applied that, and
+//   - waits until every member has durably applied the freeze, and
 //   - commits the last descriptor of the left range, which is frozen too and names the successor.
 //
 // A node that has both frozen replicas then replaces them in one batch (merge_successor.go).
@@ -87,7 +87,7 @@
 //     leader aborts a merge that it does not run, with a change of only the generation.
 //  3. The right range is unfrozen only after a later descriptor of its left neighbor has no successor.
 //  4. A node creates a replica of the successor, by either way, in the batch that replaces its replicas of the
-//     former ranges by tombstones. Once the successor has committed an entry, those have no majority.
+//     former ranges by tombstones. Once the successor has committed an entry, the former ranges have no majority.
 //  5. A former replica otherwise loses its rows only if a later range has its first group and excludes the node.
 //
 // # Restored disks

@@ -125,7 +125,7 @@ func (e *election) getMajorityDelay() time.Duration {
 }
 
 // computeCampaignDelay orders the live voters as the descriptor does, without the
-// last leader. Those that avoid leadership follow the others, but wait for no
+// last leader. Voters that avoid leadership follow the others, but wait for no
 // voter that is absent, because they may be the only candidates.
 func (e *election) computeCampaignDelay() (delay time.Duration) {
 	r := e.replica

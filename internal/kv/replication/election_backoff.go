@@ -48,7 +48,7 @@ func (b *electionBackoff) recordLeader(now time.Duration) {
 	}
 }
 
-// recordLeaderLoss is idempotent. delay is that of a majority of the range.
+// recordLeaderLoss is idempotent. delay is the delay of a majority of the range.
 func (b *electionBackoff) recordLeaderLoss(now, delay time.Duration) {
 	if b.hasLeader && now-b.leaderStartTime >= stableLeadershipDuration.Scale(delay) {
 		b.termCount = 0

@@ -206,7 +206,9 @@ func (l *leaderState) tickLeader(now time.Duration, isTickDue bool) error {
 func (l *leaderState) hasPendingRequests() bool {
 	r := l.replica
 	current := r.lease.getLeadership()
-	return !current.isReady || r.applier.index < r.log.GetLastIndex() || len(l.appended) > 0 || len(l.reads) > 0 || current.transfer != nil || current.deferredChange != nil
+	hasUnappliedEntries := !current.isReady || r.applier.index < r.log.GetLastIndex() || len(l.appended) > 0
+	hasWaitingChange := current.transfer != nil || current.deferredChange != nil
+	return hasUnappliedEntries || len(l.reads) > 0 || hasWaitingChange
 }
 
 // hasLaggingMember reports whether a live member lacks an entry or has made no promise under its current liveness grant.

@@ -14,7 +14,7 @@ import (
 
 // AddLearner adds a replica without a vote on nodeID, if the descriptor has
 // generation. The leader then sends it a snapshot; GetStatus shows its progress.
-// It is to replace the voter on replacedNodeID, or to be an additional one if that is 0.
+// It is to replace the voter on replacedNodeID, or to be an additional one if replacedNodeID is 0.
 func (r *Replica) AddLearner(ctx context.Context, generation, nodeID, replacedNodeID uint64) error {
 	_, err := r.changeMembers(ctx, generation, func(next *wire.RangeDescriptor) error {
 		return addJoiningLearner(next, nodeID, replacedNodeID)

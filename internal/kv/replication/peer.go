@@ -82,7 +82,7 @@ func (h *Host) isMemberLive(member *wire.ReplicaDescriptor) bool {
 	return member.NodeId == h.config.NodeID || h.getPeer(member.NodeId).state.Load().IsLive()
 }
 
-// updatePeers moves replica from the peers of previous to those of next. Either may be nil.
+// updatePeers moves replica from the peers of previous to the peers of next. Either may be nil.
 func (h *Host) updatePeers(replica *Replica, previous, next *wire.RangeDescriptor) {
 	for _, member := range slices.Concat(previous.GetReplicas(), next.GetReplicas()) {
 		if member.NodeId == h.config.NodeID {

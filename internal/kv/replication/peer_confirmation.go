@@ -12,7 +12,7 @@ import (
 // waitForPeerConfirmation returns once the peers that can have seen writes which a copied disk lacks have confirmed
 // it and reported their logs, or the host has stopped.
 //
-// Those of the stored descriptors suffice. So do the current ones, which matters if one of the former has left for good:
+// The peers of the stored descriptors suffice. So do the current ones, which matters if one of the former has left for good:
 // the change that removed it was committed either by this node, whose counter the new voters then saw, or by
 // a majority of the others, one of which passed on every entry.
 func (h *Host) waitForPeerConfirmation() {

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// maxSnapshotCount limits the snapshots that a node sends at once, and those that it receives.
+	// maxSnapshotCount limits the snapshots that a node sends at once, and the snapshots that it receives.
 	maxSnapshotCount   = 4
 	snapshotPageBytes  = 1 << 20
 	snapshotRetryDelay = 200 * time.Millisecond
@@ -32,7 +32,7 @@ const (
 type raftSnapshotSender struct {
 	host  *Host
 	slots *semaphore.Weighted
-	// lastProgress is that of the last snapshot that got a slot.
+	// lastProgress is the progress of the last snapshot that got a slot.
 	lastProgress atomic.Pointer[clock.CallProgress]
 
 	// mutex is held for reading while a page is read from a source.

@@ -40,7 +40,7 @@ func (r *Replica) GetPosition() *wire.ReplicaPosition {
 
 // Recover performs step durably and without consensus. The caller guarantees that no
 // other range will ever serve the groups of step.Ranges. The log of each new range
-// begins with the commands on metadata that the source has skipped, and then those that listCommands returns for it.
+// begins with the commands on metadata that the source has skipped, and then the commands that listCommands returns for it.
 //
 // The new ranges get new IDs, so that no message of a former member can reach them.
 func (h *Host) Recover(step *wire.RecoveryStep, listCommands func(*wire.RangeDescriptor) ([][]byte, error)) error {
@@ -70,8 +70,8 @@ func (h *Host) Recover(step *wire.RecoveryStep, listCommands func(*wire.RangeDes
 	})
 }
 
-// AccessRows calls access while the local replica has descriptor, and nothing else changes its rows. state is that of
-// the state machine. lostRows is nil if the rows are complete. Otherwise no request uses them, and access may rewrite those that are lost.
+// AccessRows calls access while the local replica has descriptor, and nothing else changes its rows. state is the encoded state of
+// the state machine. lostRows is nil if the rows are complete. Otherwise no request uses them, and access may rewrite the rows that are lost.
 func (h *Host) AccessRows(descriptor *wire.RangeDescriptor, access func(state []byte, lostRows *wire.LostRows) error) error {
 	if !h.tasks.BeginTask() {
 		return errHostNotRunning
@@ -86,7 +86,7 @@ func (h *Host) AccessRows(descriptor *wire.RangeDescriptor, access func(state []
 	})
 }
 
-// runWithExactReplica calls action with the mutex of the local replica held, if that has descriptor.
+// runWithExactReplica calls action with the mutex of the local replica held, if the replica has descriptor.
 func (h *Host) runWithExactReplica(descriptor *wire.RangeDescriptor, action func(*Replica) error) error {
 	r, _ := h.replicas.find(descriptor.GetRangeId(), 0)
 	if r != nil {

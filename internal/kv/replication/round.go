@@ -191,7 +191,7 @@ func (r *Replica) drainReadyUntilInput() error {
 	return nil
 }
 
-// handleReady relies on the order of the messages: those for other replicas come
+// handleReady relies on the order of the messages: the messages for other replicas come
 // first, so a leader's appends travel while it syncs. offer is the snapshot that
 // was just stepped, if any.
 func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {

@@ -122,6 +122,7 @@ func (l *leaderState) maintainTransfer(now time.Duration) {
 	}
 	// Waiting for a target that has failed would add the timeouts to the failover of its own ranges.
 	hasFailed := target == nil || !r.host.isMemberLive(target) || transfer.holdsProposals && now >= transfer.deadline
+	waitsForApplies := !current.isReady || r.applier.index != r.log.GetLastIndex() && !r.host.avoidsLeadership.Load()
 	switch {
 	case hasFailed && current.hasSentTimeoutNow:
 		r.stepDown() // Only a new term can have a lease.
@@ -129,7 +130,7 @@ func (l *leaderState) maintainTransfer(now time.Duration) {
 		l.leaveElectionToOthers() // The entries are queued on the slow link. An election needs none of them.
 	case hasFailed:
 		r.lease.updateLeadership(func(next *leadership) { next.transfer = nil })
-	case transfer.holdsProposals && !current.hasSentTimeoutNow && current.isReady && (r.applier.index == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
+	case transfer.holdsProposals && !current.hasSentTimeoutNow && !waitsForApplies:
 		var isTargetCurrent bool
 		l.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 			isTargetCurrent = isTargetCurrent || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()

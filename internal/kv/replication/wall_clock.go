@@ -7,7 +7,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 )
 
-// updateWallClock compares the node's clock with those of its live peers. Without
+// updateWallClock compares the node's clock with the clocks of its live peers. Without
 // one, it trusts the node's own only if a range has no other member.
 func (h *Host) updateWallClock() {
 	var origins []liveness.Observation

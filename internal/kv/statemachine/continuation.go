@@ -16,7 +16,7 @@ import (
 // the reads that include the transaction wait.
 
 // GetContinuationID returns the attempt ID of the continuations of the commit that had outcome.
-// For a transaction without an ID, it also names the stored outcome, if that has pending values.
+// For a transaction without an ID, it also names the stored outcome, if the outcome has pending values.
 func GetContinuationID(outcome *wire.Outcome) *wire.RequestID {
 	return &wire.RequestID{Timestamp: outcome.Timestamp}
 }

@@ -47,7 +47,7 @@ func (m *Machine) FindDelegations(span mvcc.Span) (found []*wire.Delegation) {
 	return found
 }
 
-// ListDelegations yields the rows of the delegations. The timestamp of a row is that of its grant or last checkpoint.
+// ListDelegations yields the rows of the delegations. The timestamp of a row is the timestamp of its grant or last checkpoint.
 func (m *Machine) ListDelegations() iter.Seq[*wire.LockRow] {
 	return maps.Values(m.delegations)
 }

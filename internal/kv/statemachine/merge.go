@@ -77,7 +77,7 @@ func mergeHolds(merged *wire.RangeState, leftHolds, rightHolds []*wire.Hold) {
 	}
 }
 
-// mergeNamedSnapshots keeps those that both ranges list. Any other is deleted, or its attempt can no longer succeed.
+// mergeNamedSnapshots keeps the snapshots that both ranges list. Any other is deleted, or its attempt can no longer succeed.
 func mergeNamedSnapshots(merged *wire.RangeState, a, b *wire.RangeSnapshots) {
 	if a == nil && b == nil {
 		return

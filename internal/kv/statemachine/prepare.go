@@ -24,7 +24,7 @@ func (e *evaluation) applyPrepare(prepare *wire.PrepareRequest) *Result {
 
 // applyResolve releases a lock, and runs its mutations if its attempt committed.
 //
-// A commit's timestamp exceeds those of its prepares, and this command raises the
+// A commit's timestamp exceeds the timestamps of its prepares, and this command raises the
 // range's clock to it. A lock at or above it therefore comes from a prepare
 // that arrived again after the resolution, and must not be applied twice.
 func (e *evaluation) applyResolve(resolve *wire.ResolveRequest) *Result {

@@ -19,7 +19,7 @@ type Authority struct {
 	Certificate *x509.Certificate
 	// Key is nil except on a node.
 	Key crypto.Signer
-	// Former is the predecessor of Certificate while that is still trusted, and otherwise nil.
+	// Former is the predecessor of Certificate while the predecessor is still trusted, and otherwise nil.
 	Former *x509.Certificate
 }
 

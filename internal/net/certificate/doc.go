@@ -14,7 +14,7 @@
 //	CERTIFICATE   the former CA certificate; only while it is trusted
 //
 // A CA is replaced by a successor that it has signed. A credential trusts its CA, its
-// former CA until that is retired, and their successors, so the machines of a cluster
+// former CA until the former CA is retired, and their successors, so the machines of a cluster
 // can move to the new key in any order (succession.go).
 //
 // A client that has no valid certificate opens an enrollment connection, which

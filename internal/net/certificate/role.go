@@ -30,7 +30,7 @@ func (r Role) Validate() error {
 	return nil
 }
 
-// Includes reports whether r has every privilege of other. Each role has those of
+// Includes reports whether r has every privilege of other. Each role has the privileges of
 // the roles below it. Every role includes the empty role.
 func (r Role) Includes(other Role) bool {
 	return slices.Index(allRoles, r) >= slices.Index(allRoles, other)

@@ -97,7 +97,7 @@ func newEnrollmentTLS(checkAuthorities func([]*x509.Certificate) error) *tls.Con
 	}
 }
 
-// verifyNode returns the identity of a server, whose chain is its certificate, that of the CA and that of any former CA.
+// verifyNode returns the identity of a server, whose chain is its certificate, the certificate of the CA and the certificate of any former CA.
 func verifyNode(state tls.ConnectionState, checkAuthorities func([]*x509.Certificate) error) (Identity, error) {
 	if len(state.PeerCertificates) < 2 {
 		return Identity{}, errors.New("wrong address: the server's certificate is not that of a Nereid node")

@@ -11,7 +11,7 @@ import (
 type fairQueue struct {
 	// flows holds each sender that has a request in any state.
 	flows map[uint64]*flow
-	// waitingFlows holds those with waiters, in order of arrival.
+	// waitingFlows holds the flows with waiters, in order of arrival.
 	waitingFlows []*flow
 	virtualTime  int64
 

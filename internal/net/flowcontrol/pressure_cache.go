@@ -97,7 +97,7 @@ func (report pressureReport) getCurrentPressure() *wire.Pressure {
 	return report.pressure
 }
 
-// ProbePressure asks address for its pressure, unless that is known well enough or another call is asking.
+// ProbePressure asks address for its pressure, unless the pressure is known well enough or another call is asking.
 // A saturated node is asked rarely, so that probes do not rise with its delay.
 func (c *PressureCache) ProbePressure(ctx context.Context, client *rpc.Client, address string) {
 	if !c.beginProbe(address) {

@@ -157,7 +157,7 @@ func (r *Receiver) AdmitRead(ctx context.Context, byteCount int64) (release func
 	}, nil
 }
 
-// Run expires credits and measures the pressure until ctx ends. getSyncLatency returns that of the node's Raft log.
+// Run expires credits and measures the pressure until ctx ends. getSyncLatency returns the latency of the node's Raft log.
 func (r *Receiver) Run(ctx context.Context, getSyncLatency func() time.Duration) {
 	var meter credit.PressureMeter
 	for startTime := time.Now(); clock.Sleep(ctx, sampleInterval); startTime = time.Now() {

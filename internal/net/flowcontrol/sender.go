@@ -54,7 +54,7 @@ func NewSender(client *rpc.Client, pressures *PressureCache) *Sender {
 type Request struct {
 	Address   string
 	ByteCount int
-	// Class is that of the method that will carry the bytes.
+	// Class is the class of the method that will carry the bytes.
 	Class rpc.Class
 	// Sequence, if not 0, comes from NewSequence. The transfers of one payload to all its nodes share it.
 	Sequence uint64
@@ -98,7 +98,7 @@ func (s *Sender) TryAcquire(address string, byteCount int) *Transfer {
 	return transfer
 }
 
-// Acquire waits until the bytes of request may be sent. It has no timeout, and its errors are those of rpc.Client.Call.
+// Acquire waits until the bytes of request may be sent. It has no timeout, and its errors are the errors of rpc.Client.Call.
 func (s *Sender) Acquire(ctx context.Context, request Request) (*Transfer, error) {
 	if !request.IsBackground {
 		if transfer := s.TryAcquire(request.Address, request.ByteCount); transfer != nil {
@@ -187,7 +187,7 @@ func (s *Sender) beginTransferLocked(address string, byteCount int64, id *wire.C
 	return &Transfer{Claim: &wire.CreditClaim{Id: id, DemandBytes: 2 * held.peakBytes}, sender: s, address: address, byteCount: byteCount, startTime: now}
 }
 
-// Finish ends the transfer. receipt is that of the response, or nil if there is none.
+// Finish ends the transfer. receipt is the receipt of the response, or nil if there is none.
 func (t *Transfer) Finish(receipt *wire.CreditReceipt) {
 	s := t.sender
 	if receipt != nil {

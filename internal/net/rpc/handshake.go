@@ -155,7 +155,7 @@ func (c *serverConnection) performHandshake() (io.ReadWriter, error) {
 	return stream, nil
 }
 
-// answerGreetings sends the preface, and answers greeting and those that follow it.
+// answerGreetings sends the preface, and answers greeting and the greetings that follow it.
 func (c *serverConnection) answerGreetings(stream io.ReadWriter, greeting *wire.Greeting) error {
 	for preface := encodePreface(wireVersion); ; preface = nil {
 		answer := c.answerGreeting(greeting)

@@ -49,7 +49,7 @@ type Method struct {
 	// IsLongPoll marks a call that waits for an event, possibly for hours. While a
 	// connection has only such calls, it is pinged once per longPollPingInterval or queuedTransferPingInterval.
 	IsLongPoll bool
-	// IsOnePerClient exempts a long poll from the server's limit of those, which the watches of one client can reach.
+	// IsOnePerClient exempts a long poll from the server's limit of long polls, which the watches of one client can reach.
 	IsOnePerClient bool
 	// IsTransfer keeps a call outstanding while its peer is suspected, because a repetition would send its bytes again.
 	// The call fails only after detector.FailureTimeout, so a caller that has an alternative must check Client.IsReachable.

@@ -24,7 +24,7 @@ const (
 	// tunnelDrainTimeout is the time for which a tunnel then waits for its calls to end.
 	tunnelDrainTimeout = 10 * time.Second
 
-	// largePingBytes fills a packet at every MTU up to that of jumbo frames.
+	// largePingBytes fills a packet at every MTU up to the MTU of jumbo frames.
 	largePingBytes = 10 << 10
 )
 
@@ -195,7 +195,7 @@ func (p *peer) closeObsoleteTunnelsLocked(now time.Time) (hasObsoleteTunnel bool
 	return hasObsoleteTunnel
 }
 
-// probePath opens and closes a connection to the peer, through relayAddress unless that is empty.
+// probePath opens and closes a connection to the peer, through relayAddress unless relayAddress is empty.
 func (p *peer) probePath(ctx context.Context, relayAddress string, timeout time.Duration) (roundTripTime time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

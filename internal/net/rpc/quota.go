@@ -11,7 +11,7 @@ import (
 )
 
 // A client with a read-only credential, or with none, must not exhaust a server or fail the calls of
-// others. Each of the two kinds has its own budgets, and a quota limits what one client takes of those.
+// others. Each of the two kinds has its own budgets, and a quota limits what one client takes of the budgets.
 const (
 	// These limits apply to the connections of one read-only credential together.
 	maxReaderConnectionCount = 1024

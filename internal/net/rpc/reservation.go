@@ -5,7 +5,7 @@ import "context"
 // ReserveResponse waits until the server has memory for a response of length
 // bytes, and holds it until the response is written. A handler calls it before
 // it allocates a large response. It first releases any earlier reservation, and
-// does nothing if ctx is not derived from that of a handler.
+// does nothing if ctx is not derived from the context of a handler.
 func ReserveResponse(ctx context.Context, length int) error {
 	call, isHandler := ctx.Value(serverCallKey{}).(*serverCall)
 	if !isHandler {

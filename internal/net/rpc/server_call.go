@@ -48,7 +48,7 @@ func GetPeerIdentity(ctx context.Context) (certificate.Identity, bool) {
 // ReleaseAttachment ends the borrowing of the request's attachment before the
 // handler of ctx returns, and frees its share of the server's memory budget. The
 // handler must not use the attachment afterwards. It is idempotent, and does
-// nothing if ctx is not derived from that of a handler.
+// nothing if ctx is not derived from the context of a handler.
 func ReleaseAttachment(ctx context.Context) {
 	if call, isHandler := ctx.Value(serverCallKey{}).(*serverCall); isHandler {
 		call.releaseAttachment()

@@ -23,7 +23,7 @@ type serverConnection struct {
 	cancel context.CancelCauseFunc
 	socket socket
 	writer *frameWriter
-	// responseBytes is acquired before that of the server.
+	// responseBytes is acquired before the budget of the server.
 	responseBytes *semaphore.Weighted
 
 	// peer is set once, in the handshake. It stays nil without TLS.

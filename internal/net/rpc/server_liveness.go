@@ -22,7 +22,7 @@ const (
 type serverLiveness struct {
 	isEstablished atomic.Bool
 	isReadingBody atomic.Bool
-	// arrivingCallID is that of the request whose body is being read, or 0.
+	// arrivingCallID is the ID of the request whose body is being read, or 0.
 	arrivingCallID atomic.Uint64
 
 	// These fields belong to the reading goroutine. firstUnansweredTime is when

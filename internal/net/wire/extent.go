@@ -86,7 +86,7 @@ func (e *Extent) HasSameLocation(other *Extent) bool {
 }
 
 // Slice returns the part of the extent within [offset, endOffset), which must
-// overlap it. The result shares Data, unless a scan has omitted that.
+// overlap it. The result shares Data, unless a scan has omitted Data.
 func (e *Extent) Slice(offset, endOffset int64) *Extent {
 	offset, endOffset = max(offset, e.Offset), min(endOffset, e.GetEndOffset())
 	part := &Extent{Offset: offset, Length: endOffset - offset, SourceId: e.SourceId, IsCoded: e.IsCoded}

@@ -79,7 +79,7 @@ func (m *ReplicaDescriptor) IsRecipient() bool {
 }
 
 // HasWriteQuorum reports whether the members for which isIncluded holds give every majority enough to
-// restore a payload: that of the voters, and that of the voters after the move in progress.
+// restore a payload: the set of the voters, and the set of the voters after the move in progress.
 func (d *RangeDescriptor) HasWriteQuorum(isIncluded func(*ReplicaDescriptor) bool) bool {
 	var replacedID uint64
 	for _, member := range d.Replicas {

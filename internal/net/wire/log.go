@@ -10,7 +10,7 @@ const (
 	// as its data plus LogRecordOverheadBytes, so their number is bounded too.
 	MaxLogBytes            = 32 << 20
 	LogRecordOverheadBytes = 256
-	// MaxHolderBytes limits the records that a holder has sent and not yet committed, and MaxClientRecordBytes those of all holders of a client.
+	// MaxHolderBytes limits the records that a holder has sent and not yet committed, and MaxClientRecordBytes the records of all holders of a client.
 	MaxHolderBytes       = 12 << 20
 	MaxClientRecordBytes = 48 << 20
 )

@@ -27,7 +27,7 @@ const (
 	SpaceReplicated
 )
 
-// GetSpace returns the space of group. That of a range is that of its first group.
+// GetSpace returns the space of group. The space of a range is the space of its first group.
 func GetSpace(group uint64) Space {
 	switch {
 	case group < FirstCodedGroup:

@@ -10,7 +10,7 @@ import (
 const (
 	MaxTransactionSize = 4 << 20
 	MaxKeySize         = 64 << 10
-	// MaxOperationCount limits the operations of a transaction, and MaxSharedOperationCount those of one with MayShareCommand.
+	// MaxOperationCount limits the operations of a transaction, and MaxSharedOperationCount the operations of one with MayShareCommand.
 	MaxOperationCount       = 1 << 17
 	MaxSharedOperationCount = 32
 	// MaxReturnedValueCount limits the operations with ReturnsValue, and so the size of a stored outcome.

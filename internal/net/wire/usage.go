@@ -43,7 +43,7 @@ func IsCountedKey(group uint64, key []byte) bool {
 	return string(key) == CountedKey && GetSpace(group) == SpaceMetadata
 }
 
-// GetCharge returns what the value of a CountedKey adds to an account. That is zero if v is nil or has no owner.
+// GetCharge returns what the value of a CountedKey adds to an account. The result is zero if v is nil or has no owner.
 func (v *Value) GetCharge() (Account, Usage) {
 	owner := v.GetField(UsageFieldOwner)
 	if owner == 0 {
@@ -94,7 +94,7 @@ func (t UsageTable) ListCounters() []*UsageCounter {
 	return counters
 }
 
-// SumProjects returns the usage of each project, and that of all accounts.
+// SumProjects returns the usage of each project, and the usage of all accounts.
 func (t UsageTable) SumProjects() (projects map[uint64]Usage, total Usage) {
 	projects = map[uint64]Usage{}
 	for account, usage := range t {

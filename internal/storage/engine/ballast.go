@@ -37,7 +37,7 @@ type ballastFS struct {
 	path   string
 	length int64
 	logger *slog.Logger
-	// failsWithoutSpace is that of Config.
+	// failsWithoutSpace is the field of the same name in Config.
 	failsWithoutSpace bool
 	// waiterCount is the number of writes that wait for space.
 	waiterCount atomic.Int64
@@ -177,7 +177,7 @@ func (e *Engine) getCompactionConcurrency() (minCount, maxCount int) {
 	return 1, int(min(max(e.compactionFreeBytes.Load()/(2*e.options.LBaseMaxBytes), 1), maxCompactionCount))
 }
 
-// admitCompactionOutput precedes each table of a compaction. That holds its output until the manifest
+// admitCompactionOutput precedes each table of a compaction. The compaction holds its output until the manifest
 // names it, and the manifest would wait for good if the compaction had taken the last of the disk.
 func (e *Engine) admitCompactionOutput() error {
 	if refusalTime := e.compactionRefusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < compactionBackoff {

@@ -16,7 +16,7 @@ func (e *Engine) NewBatch() *Batch {
 }
 
 // NewIndexedBatch returns a batch that is also a Reader. It first allocates
-// capacityBytes, or a small default if that is 0.
+// capacityBytes, or a small default if capacityBytes is 0.
 func (e *Engine) NewIndexedBatch(capacityBytes int) *Batch {
 	return e.wrapBatch(e.db.NewIndexedBatchWithSize(capacityBytes))
 }

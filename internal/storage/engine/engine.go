@@ -71,7 +71,7 @@ type Engine struct {
 	stalls  stallMeter
 	// flushLacksSpace is true if the last flush failed for lack of space.
 	flushLacksSpace atomic.Bool
-	// compactionRefusalTime is that of the last refusal by admitCompactionOutput, or nil.
+	// compactionRefusalTime is the time of the last refusal by admitCompactionOutput, or nil.
 	compactionRefusalTime atomic.Pointer[time.Time]
 	// compactionFreeBytes is its last measurement of the disk.
 	compactionFreeBytes atomic.Int64

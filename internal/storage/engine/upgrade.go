@@ -53,7 +53,7 @@ func (e *Engine) compactPayloadIndex() error {
 	return e.Compact(context.Background(), GetPrefixSpan([]byte{byte(TablePayload)}))
 }
 
-// replaceSingleDeletions turns those of a logged batch into ordinary deletions, whose encoding differs only in the first byte.
+// replaceSingleDeletions turns the single deletions of a logged batch into ordinary deletions, whose encoding differs only in the first byte.
 func replaceSingleDeletions(representation []byte) error {
 	for reader := batchrepr.Read(representation); len(reader) > 0; {
 		if pebble.InternalKeyKind(reader[0]) == pebble.InternalKeyKindSingleDelete {

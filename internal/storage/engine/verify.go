@@ -44,7 +44,7 @@ func (e *Engine) checkTableSizes() error {
 
 // VerifyTables reads every block of the current tables from the disk, reports damage to
 // Config.OnCorruption, and rewrites the parity files that are absent or wrong. It
-// continues after a failure. It calls pace before each table, and stops if that returns an error.
+// continues after a failure. It calls pace before each table, and stops if pace returns an error.
 func (e *Engine) VerifyTables(pace func(tableBytes int64) error) error {
 	tables, failures := e.listTables()
 	for _, table := range tables {

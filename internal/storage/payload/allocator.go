@@ -60,7 +60,7 @@ type allocator struct {
 	// activeFreeList omits the extents that were freed after activation.
 	activeFreeList freeList
 
-	// mutex guards the fields below and those of every segment.
+	// mutex guards the fields below and the fields of every segment.
 	mutex         sync.Mutex
 	segments      map[uint64]*segment
 	lastSegmentID uint64
@@ -193,7 +193,7 @@ func (a *allocator) deactivateSegment() {
 }
 
 // selectSegment returns the emptiest reusable segment of a random sample, or
-// nil. It prefers those whose free extents still have their disk blocks.
+// nil. It prefers the segments whose free extents still have their disk blocks.
 func (a *allocator) selectSegment(length int64) (selected *segment) {
 	maxUsedBytes := a.segmentBytes - max(a.segmentBytes/reuseDivisor, length)
 	for _, candidates := range []iter.Seq[*segment]{maps.Keys(a.releaseTimes), maps.Values(a.segments)} {

@@ -16,7 +16,7 @@
 // holders and allocation state are records in the engine (see index.go). Memory
 // holds one summary per segment, one free list, and the payloads in use.
 //
-// Freed extents are reused first. Those that stay free are punched out of their
+// Freed extents are reused first. Extents that stay free are punched out of their
 // files, so fragmentation costs only file offsets, and no payload is ever moved.
 //
 // # Crash safety

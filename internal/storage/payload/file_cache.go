@@ -21,7 +21,7 @@ import (
 
 const (
 	segmentSuffix = ".segment"
-	// maxOpenFileCount bounds the open segment files, apart from those in use.
+	// maxOpenFileCount bounds the open segment files, apart from the files in use.
 	maxOpenFileCount = 512
 	userPollInterval = 10 * time.Millisecond
 )

@@ -185,7 +185,7 @@ func readSegmentCounters(reader engine.Reader) (map[uint64]int64, error) {
 	return counters, errors.Join(err, decodeErr)
 }
 
-// readLastSequenceNumber returns that of the newest candidate, or zero.
+// readLastSequenceNumber returns the sequence number of the newest candidate, or zero.
 func readLastSequenceNumber(reader engine.Reader) (sequenceNumber uint64, err error) {
 	iterator, err := reader.NewIterator(engine.GetPrefixSpan(encodeNumericKey(kindCandidate)))
 	if err != nil {

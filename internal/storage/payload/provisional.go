@@ -16,7 +16,7 @@ const provisionalValueLength = idLength + 16
 // It has no record of its own. It is a part of the pending record and then of the candidate
 // record, which the collector deletes only after it has seen a key, or with the payload.
 type ProvisionalHolder struct {
-	// Generation is that of the range that is to get the key in Group.
+	// Generation is the generation of the range that is to get the key in Group.
 	Group, Generation uint64
 	// OnRecorded runs before the bytes are written, and not at all if the payload is already present.
 	OnRecorded func()

@@ -52,7 +52,7 @@ func (s *Store) verifyRestoredSegments() error {
 	if err := s.verifyChangedSegments(context.Background(), isRestored); err != nil || isFormat2Verified {
 		return err
 	}
-	// The log orders this record after those of the corrupt payloads.
+	// The log orders this record after the records of the corrupt payloads.
 	return s.engine.Set([]byte(format2VerifiedKey), nil, engine.NoSync)
 }
 
@@ -90,7 +90,7 @@ func getChangeTime(info vfs.FileInfo) time.Time {
 	return time.Time{}
 }
 
-// mayBeRestored takes a zero stopTime if that is unknown. Every segment then counts as changed.
+// mayBeRestored takes a zero stopTime if the time is unknown. Every segment then counts as changed.
 func (s *Store) mayBeRestored(segmentID uint64, stopTime time.Time) (bool, error) {
 	var changeTime time.Time
 	if info, err := s.config.FS.Stat(s.files.getPath(segmentID)); err == nil {

@@ -10,7 +10,7 @@ import (
 
 // Retention keeps a payload whose key has left the node without being deleted.
 type Retention struct {
-	// Generation is that of the range that had the key in Group.
+	// Generation is the generation of the range that had the key in Group.
 	Group, Generation uint64
 	ID                wire.PayloadID
 }

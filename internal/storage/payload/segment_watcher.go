@@ -64,7 +64,9 @@ func (w *segmentWatcher) checkSegments(ctx context.Context) (err error) {
 		if !isVisited {
 			previous = w.opened
 		}
-		if isVisited && !visit.changeTime.Equal(previous.changeTime) || !isVisited && (probeErr != nil || !visit.changeTime.Before(previous.changeTime)) {
+		hasChangedSinceVisit := isVisited && !visit.changeTime.Equal(previous.changeTime)
+		mayHaveChangedSinceOpen := !isVisited && (probeErr != nil || !visit.changeTime.Before(previous.changeTime))
+		if hasChangedSinceVisit || mayHaveChangedSinceOpen {
 			probeCount++
 			if isRestored[segmentID], probeErr = w.probeSegment(ctx, segmentID, visit.changeTime, previous.logEnd); probeErr != nil {
 				err = probeErr

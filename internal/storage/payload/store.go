@@ -45,7 +45,7 @@ type Config struct {
 	Engine    *engine.Engine
 	FS        vfs.FS
 	Directory string
-	// SeparateEngineDirectory is the directory of Engine if that is on another device than Directory, and otherwise empty.
+	// SeparateEngineDirectory is the directory of Engine if the directory is on another device than Directory, and otherwise empty.
 	SeparateEngineDirectory string
 	// CapacityBytes limits the payloads and the engine together. Zero selects
 	// the size of the filesystem.
@@ -70,14 +70,14 @@ type Store struct {
 	engineBytes, promisedBytes, retiredBytes atomic.Int64
 	// writingBytes counts the payloads that are admitted, and that the free space of the disk may not show yet.
 	writingBytes atomic.Int64
-	// refusalTime is that of the last ErrNoSpace, or nil.
+	// refusalTime is the time of the last ErrNoSpace, or nil.
 	refusalTime atomic.Pointer[time.Time]
 	// scrubProgress is nil between the passes of the scrub.
 	scrubProgress atomic.Pointer[wire.ScrubProgress]
-	// lastSequenceNumber is that of the newest candidate record.
+	// lastSequenceNumber is the sequence number of the newest candidate record.
 	lastSequenceNumber atomic.Uint64
 
-	// corruptionMutex orders the changes of PayloadLocation.IsCorrupt with those of the missing records.
+	// corruptionMutex orders the changes of PayloadLocation.IsCorrupt with the changes of the missing records.
 	corruptionMutex           sync.RWMutex
 	corruptCount, repairCount atomic.Uint64
 

@@ -16,7 +16,7 @@ type Span struct {
 	Length int64
 }
 
-// PunchHoles frees the blocks of the segments before that of start, except those of kept, which it sorts.
+// PunchHoles frees the blocks of the segments before the segment of start, except those of kept, which it sorts.
 // It precedes Recover, which must never begin before start. Only ReadAt of kept is valid there afterwards.
 func (l *Log) PunchHoles(start Position, kept []Span) error {
 	slices.SortFunc(kept, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })

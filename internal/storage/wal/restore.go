@@ -12,7 +12,7 @@ import (
 // PendingFrame is a frame that the log is about to write.
 type PendingFrame struct {
 	End Position
-	// Salt is that of the segment. No two frames have the same End and Salt.
+	// Salt is the salt of the segment. No two frames have the same End and Salt.
 	Salt uint32
 	// Content is the argument of RestoreFrame. It is nil for the first frame of a segment, whose file a rollback may remove.
 	Content []byte

@@ -23,7 +23,7 @@ type accessor interface {
 	ReadDir(ctx context.Context, path string) ([]fs.DirEntry, error)
 	Rename(ctx context.Context, oldPath, newPath string) error
 	Remove(ctx context.Context, path string) error
-	// writeFile opens path with flags, and writes data unless that is empty.
+	// writeFile opens path with flags, and writes data unless data is empty.
 	writeFile(ctx context.Context, path string, flags int, data []byte, offset int64) error
 }
 

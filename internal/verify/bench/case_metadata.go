@@ -44,7 +44,7 @@ type MetadataMix struct {
 	// DirectoryCount is the number of directories for new files.
 	DirectoryCount int
 
-	// workers holds those of this participant.
+	// workers holds the workers of this participant.
 	workers []*metadataWorker
 }
 
@@ -128,7 +128,7 @@ type metadataWorker struct {
 	// directory is the parent of the directories for new files.
 	directory string
 	content   workload.Keystream
-	// own makes every call except those that check a change, which other makes.
+	// own makes every call except the calls that check a change, which other makes.
 	own, other accessor
 
 	files     []workerFile

@@ -110,7 +110,7 @@ func (w *timedWorker) receiveNextFile(ctx context.Context, startTime time.Time) 
 	w.result.ElapsedSeconds = time.Since(startTime).Seconds()
 }
 
-// receiveRemainingFiles publishes the end of this worker's files, and verifies those of the previous participant up to their end.
+// receiveRemainingFiles publishes the end of this worker's files, and verifies the files of the previous participant up to their end.
 func (w *timedWorker) receiveRemainingFiles(ctx context.Context, startTime time.Time) error {
 	endPath := w.run.getPath(w.index, w.getFileName(w.run.Participant.Index, w.writtenFileCount)+endSuffix)
 	w.result.recordFailure(os.WriteFile(endPath, nil, 0o666))

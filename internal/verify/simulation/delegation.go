@@ -54,7 +54,7 @@ func (s *simulation) monitorDelegations() {
 func (s *simulation) checkSnapshotHolds(descriptor *wire.RangeDescriptor, table rangeMachine) {
 	for _, hold := range table.GetState().Holds {
 		for row := range table.ListDelegations() {
-			// Until the first checkpoint, VersionTimestamp is that of the grant.
+			// Until the first checkpoint, VersionTimestamp is the timestamp of the grant.
 			if hold.AttemptId != 0 && row.Delegation.CheckpointSequence == 0 && row.Delegation.VersionTimestamp > hold.SinceTimestamp {
 				s.reportViolation("snapshots", "range %x granted a delegation of inode %#x after the acquisition of attempt %d", descriptor.RangeId, row.Group, hold.AttemptId)
 			}
@@ -79,7 +79,7 @@ func (s *simulation) checkDelegationsEnd() {
 	})
 }
 
-// formatDelegationCounts sums over all clients, those that have crashed included.
+// formatDelegationCounts sums over all clients, the clients that have crashed included.
 func (s *simulation) formatDelegationCounts() string {
 	var total delegation.Counts
 	for _, fileSystem := range s.fileSystems {

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxOutageDuration = 8 * time.Second
-	// maxLongOutageDuration exceeds the timeout of a session, and that of a stalled disk.
+	// maxLongOutageDuration exceeds the timeout of a session, and the timeout of a stalled disk.
 	maxLongOutageDuration = 25 * time.Second
 	maxStallDuration      = 3 * time.Second
 	// maxClockDrift keeps any two clocks within the 11% that leases assume.
@@ -62,7 +62,7 @@ type faultState struct {
 	lastDeliveryTime time.Time
 	// victimIndex is the only node that loses its disk or its payloads, because a range survives the loss of one replica.
 	victimIndex int
-	// hasCorruptPayloads is set once those of the victim have been damaged.
+	// hasCorruptPayloads is set once the payloads of the victim have been damaged.
 	hasCorruptPayloads bool
 	// corruptPartIDs holds the copies and fragments in which the victim has found damage.
 	corruptPartIDs []wire.PayloadID

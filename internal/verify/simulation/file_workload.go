@@ -33,7 +33,7 @@ type sharedFile struct {
 	name      string
 	inode     uint64
 	unitBytes int
-	// credentials are those of the writes and appends.
+	// credentials are the credentials of the writes and appends.
 	credentials fs.Credentials
 	// checkAttributes, if set, receives the result of each stat.
 	checkAttributes func(*fs.Attributes)

@@ -42,7 +42,7 @@ func (s *simulation) checkLeaks() {
 }
 
 // findLeakedUsage requires that each row of engine.TableUsage belongs to a replica, that the replicas of a range
-// agree, and that the ranges count only the root directory. A split divides no counter, so those of two ranges can cancel.
+// agree, and that the ranges count only the root directory. A split divides no counter, so the counters of two ranges can cancel.
 func (s *simulation) findLeakedUsage() error {
 	rangeUsages, total := map[uint64]wire.UsageTable{}, wire.UsageTable{}
 	for index := range s.cluster.CountNodes() {

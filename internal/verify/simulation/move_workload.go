@@ -10,7 +10,7 @@ import (
 
 const movedDirectoryCount = 8
 
-// moveWorkload moves directories into each other, in a deeper tree than that of
+// moveWorkload moves directories into each other, in a deeper tree than the tree of
 // namespaceWorkload. A cycle fails a later move with ELOOP, or the final fsck.
 type moveWorkload struct {
 	*simulation

@@ -37,7 +37,7 @@ type Scheduler interface {
 	SetSeed(seed uint64)
 	// SetYieldPeriod makes one in period mutex acquisitions yield first. 0 disables.
 	SetYieldPeriod(period uint64)
-	// SetProcess assigns the calling goroutine, and those that it starts later, to a simulated process.
+	// SetProcess assigns the calling goroutine, and the goroutines that it starts later, to a simulated process.
 	SetProcess(process int)
 	// SetStalls makes one in period mutex acquisitions of process, or of all if it is 0, sleep first. A period of 0 disables.
 	SetStalls(process int, period uint64, maxNanoseconds int64)
@@ -60,7 +60,7 @@ type simulation struct {
 	// clients holds the clients that have not crashed.
 	clients            []*client
 	startedClientCount int
-	// fileSystems holds that of every client, for its counters.
+	// fileSystems holds the filesystem of every client, for its counters.
 	fileSystems []*fs.FileSystem
 	// lockHolder is the last client that took a lock or began a stream, for faults to aim at.
 	lockHolder *client

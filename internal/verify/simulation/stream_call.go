@@ -11,7 +11,7 @@ import (
 
 const streamMode = 0o777
 
-// streamUser makes most writes of streams. Unlike those of the superuser, they clear the setuid bit.
+// streamUser makes most writes of streams. Unlike the writes of the superuser, they clear the setuid bit.
 var streamUser = fs.Credentials{UserID: 1000, GroupID: 1000}
 
 // attributeHistory holds what the calls on one stream imply for its later attributes.
@@ -75,7 +75,9 @@ func (h *attributeHistory) observeAttributes(before attributeHistory, attributes
 		return fmt.Errorf("mode %#o has the setuid bit after a write", attributes.Mode)
 	}
 	for otherTime, otherSize := range h.sizesByModifyTime {
-		if otherTime == modifyTime && otherSize != attributes.Size || otherTime != modifyTime && otherSize == attributes.Size && !h.mayRepeatSize {
+		repeatsOnlyTime := otherTime == modifyTime && otherSize != attributes.Size
+		repeatsOnlySize := otherTime != modifyTime && otherSize == attributes.Size
+		if repeatsOnlyTime || repeatsOnlySize && !h.mayRepeatSize {
 			return fmt.Errorf("size %d has mtime %d, but size %d had mtime %d", attributes.Size, modifyTime, otherSize, otherTime)
 		}
 	}

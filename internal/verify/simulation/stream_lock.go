@@ -32,7 +32,7 @@ func (w *streamWorkload) takeOverLock(c *client, target *stream) {
 	w.recordEvent("%s took the lock of %s: %v", c.Name, target.name, err)
 }
 
-// endPinningSession commits what maintenance does for a silent session, for the first one that has pinned inode.
+// endPinningSession commits what maintenance does for a session without heartbeats, for the first one that has pinned inode.
 func (c *client) endPinningSession(inode uint64) error {
 	results, err := c.KV.Read(c.ctx, kvclient.ScanKeys(inode, schema.PinKey(0), schema.PinKey(math.MaxUint64), 1))
 	if err != nil || len(results[0].Rows) == 0 {

@@ -34,9 +34,9 @@ type streamWorkload struct {
 type stream struct {
 	sharedFile
 	writer *client
-	// file is the handle of writer, and nil once that has stopped writing.
+	// file is the handle of writer, and nil once writer has stopped writing.
 	file *fs.File
-	// expiryCount is that of writer before it opened file.
+	// expiryCount is the count of writer before it opened file.
 	expiryCount int
 
 	writeActions        []fileAction

@@ -14,7 +14,7 @@ import (
 // maxFindingCount bounds the findings of each category that are kept in full.
 const maxFindingCount = 200
 
-// Category separates incorrect results from those that an overloaded machine can also cause.
+// Category separates incorrect results from the results that an overloaded machine can also cause.
 type Category string
 
 // The categories of findings.

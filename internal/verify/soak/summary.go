@@ -67,7 +67,7 @@ func (s *stallRecorder) observeCall(name string, call history.Call) {
 	s.summary.Stalls = appendStall(s.summary.Stalls, stall)
 }
 
-// appendStall merges stall with those that it overlaps. It must not end before any of them.
+// appendStall merges stall with the stalls that it overlaps. It must not end before any of them.
 func appendStall(stalls []Stall, stall Stall) []Stall {
 	for ; len(stalls) > 0 && !stalls[len(stalls)-1].End.Before(stall.Start); stalls = stalls[:len(stalls)-1] {
 		last := stalls[len(stalls)-1]

@@ -122,7 +122,7 @@ func (h *handoffRound) verify(c *client) bool {
 	return true
 }
 
-// verifyInterval checks one read of the final file. It returns false if a fault prevented that.
+// verifyInterval checks one read of the final file. It returns false if a fault prevented the check.
 func (h *handoffRound) verifyInterval(c *client, descriptor, offset, length int) bool {
 	data, isPrefix, call := c.read(descriptor, offset, length)
 	if !c.expectSuccess("pread", call) || isPrefix {

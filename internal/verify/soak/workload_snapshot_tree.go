@@ -12,7 +12,7 @@ import (
 // maxSnapshotTreeCallCount is for each client. It keeps the IDs of the objects within their permission bits.
 const maxSnapshotTreeCallCount = 100
 
-// executeTreeSnapshot is executeTree with a snapshot among its calls, which continue until that has been created.
+// executeTreeSnapshot is executeTree with a snapshot among its calls, which continue until the snapshot has been created.
 func executeTreeSnapshot(r *round) outcome {
 	snapshot := &roundSnapshot{round: r}
 	tree := runTree(r, func(clients []*treeClient) {
@@ -44,7 +44,7 @@ func executeTreeSnapshot(r *round) outcome {
 	})
 }
 
-// readTree fills tree from directoryIndex downward, which is at path. It returns false if a fault prevented that.
+// readTree fills tree from directoryIndex downward, which is at path. It returns false if a fault prevented the read.
 func (c *client) readTree(tree *history.Tree, directoryIndex int, path string) bool {
 	descriptor, isOpen := c.open(path, unix.O_RDONLY|unix.O_DIRECTORY)
 	if !isOpen {

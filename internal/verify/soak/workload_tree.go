@@ -55,7 +55,7 @@ func executeTree(r *round) outcome {
 	return outcome{verify: t.verify, sizeBytes: 1}
 }
 
-// runTree creates the directories, and passes their clients to runClients. It returns nil if a fault prevented that.
+// runTree creates the directories, and passes their clients to runClients. It returns nil if a fault prevented the creation.
 func runTree(r *round, runClients func([]*treeClient)) *treeRound {
 	t := &treeRound{round: r}
 	r.lastWriteID.Store(history.DirectoryCount)
@@ -175,7 +175,7 @@ func (c *treeClient) runOperation(operation history.TreeOperation) history.TreeO
 	return operation
 }
 
-// linkFile opens the object at operation.Target and, if that is a file, links it at operation.Entry.
+// linkFile opens the object at operation.Target and, if the object is a file, links it at operation.Entry.
 func (c *treeClient) linkFile(operation history.TreeOperation) history.TreeOperation {
 	var descriptor int
 	lookup := history.TreeOperation{Kind: history.Lookup, Entry: operation.Target}

@@ -7,7 +7,7 @@ import (
 	"strconv"
 )
 
-// Credentials are those of a blocked thread that a FUSE request does not carry.
+// Credentials are the credentials of a blocked thread that a FUSE request does not carry.
 type Credentials struct {
 	// GroupIDs are the supplementary groups.
 	GroupIDs []uint32
@@ -63,7 +63,7 @@ func (c *Credentials) HasCapabilityOver(capability int, userID uint32, groupID *
 		(c.HasCapability(capability) || c.isMapped("uid_map", userID) && (groupID == nil || c.isMapped("gid_map", *groupID)))
 }
 
-// isMapped reports whether a map of the thread's user namespace, which is not that of this process, contains id.
+// isMapped reports whether a map of the thread's user namespace, which is not the namespace of this process, contains id.
 func (c *Credentials) isMapped(mapName string, id uint32) bool {
 	content, _ := readFile(threadFile{c.threadID, mapName})
 	for line := range bytes.Lines(content) {

@@ -11,7 +11,7 @@ import (
 type match struct {
 	submission
 	segments []unix.RemoteIovec
-	// position is that of the request in segments, and callLength the number of bytes that the kernel requests in total.
+	// position is the position of the request in segments, and callLength the number of bytes that the kernel requests in total.
 	position, callLength int64
 	isAppend             bool
 	// isPrefix reports that an unreadable page follows the request, which would otherwise be too short for the submission.
@@ -70,7 +70,9 @@ func (i *Inspector) appendMatches(matches []match, request Request, candidate su
 		return matches, err
 	}
 	for position, length := range i.limits.splitCall(segments) {
-		if length < request.Length || isAppend && position > 0 || hasOffset && candidate.offset+position != request.Offset {
+		isLaterPartOfAppend := isAppend && position > 0
+		hasOtherOffset := hasOffset && candidate.offset+position != request.Offset
+		if length < request.Length || isLaterPartOfAppend || hasOtherOffset {
 			continue
 		}
 		found := match{submission: candidate, segments: segments, position: position, isAppend: isAppend}

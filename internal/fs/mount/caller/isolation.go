@@ -105,7 +105,7 @@ func serveIsolatedTasks(task isolatedTask) {
 	}
 }
 
-// dropDescriptors gives this thread its own descriptor table, with only those that the Go runtime uses on any thread.
+// dropDescriptors gives this thread its own descriptor table, with only the descriptors that the Go runtime uses on any thread.
 // It also keeps the files that this process serves: on Linux 6.1, closing one waits for the write that needs this thread.
 func dropDescriptors() (holdsServedFile bool, err error) {
 	retained, err := listRuntimeDescriptors()

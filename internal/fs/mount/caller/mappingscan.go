@@ -11,7 +11,7 @@ import (
 )
 
 // MeasureMappings returns an upper bound of the resident bytes of each mapping of a file with st_dev device, by st_ino.
-// It omits the processes that it cannot inspect, and those with less than minResidentLength bytes of all files.
+// It omits the processes that it cannot inspect, and the processes with less than minResidentLength bytes of all files.
 // It waits for the mmap_lock of the others.
 func MeasureMappings(device uint64, minResidentLength int64) map[uint64][]int64 {
 	lengths, processIDs := map[uint64][]int64{}, listNumericNames("/proc")

@@ -61,7 +61,7 @@ func readSegments(threadID uint32, segments []unix.RemoteIovec, destination []by
 	return copySegments(threadID, segments, destination)
 }
 
-// copySegments fills destination, whose length is that of the segments, from the memory of a thread.
+// copySegments fills destination, whose length is the total length of the segments, from the memory of a thread.
 func copySegments(threadID uint32, segments []unix.RemoteIovec, destination []byte) error {
 	if len(destination) == 0 {
 		return nil

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// FindProcessID returns the process of threadID, or 0 if that is unknown.
+// FindProcessID returns the process of threadID, or 0 if the process is unknown.
 func FindProcessID(threadID uint32) uint32 {
-	// Signal 0 is not sent. It finds the thread only if that leads its process, and is cheaper than /proc.
+	// Signal 0 is not sent. It finds the thread only if the thread leads its process, and is cheaper than /proc.
 	if unix.Tgkill(int(threadID), int(threadID), 0) == nil {
 		return threadID
 	}
@@ -23,13 +23,13 @@ func FindProcessID(threadID uint32) uint32 {
 	return uint32(processID)
 }
 
-// ReadCommandName returns the name of the program of threadID, or "" if that is unknown.
+// ReadCommandName returns the name of the program of threadID, or "" if the name is unknown.
 func ReadCommandName(threadID uint32) string {
 	name, _ := readFile(threadFile{FindProcessID(threadID), "comm"})
 	return strings.TrimSpace(string(name))
 }
 
-// FindOpenPath returns the path under which the thread of request has opened its file, or "" if that is unknown.
+// FindOpenPath returns the path under which the thread of request has opened its file, or "" if the path is unknown.
 func FindOpenPath(request Request) string {
 	descriptors := listDescriptors(request)
 	if len(descriptors) == 0 {

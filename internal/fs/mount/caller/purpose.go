@@ -21,7 +21,7 @@ func (i *Inspector) IsCheckingPermission(threadID uint32) bool {
 	return err == nil && !call.isNumberUncertain && slices.Contains(permissionOnlyCalls, call.number)
 }
 
-// WillRequestAttributes reports whether the kernel sends a GETATTR before it uses those of a regular file that a thread is looking up.
+// WillRequestAttributes reports whether the kernel sends a GETATTR before it uses the attributes of a regular file that a thread is looking up.
 func (i *Inspector) WillRequestAttributes(threadID uint32) bool {
 	call, err := i.readSystemCall(threadID)
 	if err != nil || call.isCompat {

@@ -51,7 +51,7 @@ func WatchRevalidation(threadID uint32) (hasEnded func() bool) {
 	}
 }
 
-// isBlockedOutsideRevalidation trusts the stack only if the thread has not run while that was read.
+// isBlockedOutsideRevalidation trusts the stack only if the thread has not run while the stack was read.
 func isBlockedOutsideRevalidation(threadID uint32) bool {
 	switchCount, err := readSwitchCount(threadID)
 	if err != nil || !isBlocked(threadID) {

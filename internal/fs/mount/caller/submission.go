@@ -1,7 +1,7 @@
 package caller
 
-// The arguments of an asynchronous call are in the submitter's memory. Those of Linux AIO are
-// there while the thread is in io_submit, which it does not leave during a request. Those of
+// The arguments of an asynchronous call are in the submitter's memory. The arguments of Linux AIO are
+// there while the thread is in io_submit, which it does not leave during a request. The arguments of
 // io_uring stay in the ring until the program reuses the entry, which can be before the request.
 
 import (
@@ -42,14 +42,14 @@ type submission struct {
 	// descriptor is an index in the ring's own table of files if hasFixedFile.
 	descriptor   int32
 	hasFixedFile bool
-	// address and length are those of the buffer, or of the array of struct iovec if isVector.
+	// address and length are the address and the length of the buffer, or of the array of struct iovec if isVector.
 	address, length    uint64
 	isVector, isCompat bool
 	offset             int64
 	flags              uint32
 }
 
-// listSubmissions returns those of blockedCall if that is io_submit, and otherwise the entries of the thread's rings.
+// listSubmissions returns the submissions of blockedCall if blockedCall is io_submit, and otherwise the entries of the thread's rings.
 func listSubmissions(threadID uint32, blockedCall systemCall) ([]submission, error) {
 	if blockedCall.number == unix.SYS_IO_SUBMIT {
 		return listAIOSubmissions(threadID, blockedCall)

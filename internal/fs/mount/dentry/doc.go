@@ -1,6 +1,6 @@
 // Package dentry keeps the kernel's directory entries consistent with a namespace that other clients change.
 //
-// The kernel repeats each lookup, except those of frequently used directories (grants.go). It still trusts its entries in four ways:
+// The kernel repeats each lookup, except the lookups of frequently used directories (grants.go). It still trusts its entries in four ways:
 //
 //   - It decides some renames from the identity of its inodes. The Table therefore gives every name its own Node.
 //   - It resolves ".." from its cached ancestry (ascent.go).

@@ -34,7 +34,10 @@ func (k *submountKeeper) findCoveredFile(inode uint64) *Node {
 	k.updateSubmountsLocked(time.Since(k.nextScanTime) > fileScanInterval)
 	for file := range k.files {
 		// Nothing shows which of several links has replaced the name.
-		if last := file.LastAttributes.Load(); file.Inode == inode && last != nil && last.LinkCount == 1 && file.move.Load() == nil && !file.hasFailedMove.Load() {
+		last := file.LastAttributes.Load()
+		hasOneLink := last != nil && last.LinkCount == 1
+		isMovable := file.move.Load() == nil && !file.hasFailedMove.Load()
+		if file.Inode == inode && hasOneLink && isMovable {
 			return file
 		}
 	}

@@ -31,7 +31,7 @@ type grantState struct {
 	// mayMove is set, for good, before a reply that can move the kernel's entry. A
 	// revalidation of a former name can still be queued, and its timeout would apply to the new name.
 	mayMove bool
-	// name and sequence are those of the last grant. See findVictim.
+	// name and sequence are the name and the sequence of the last grant. See findVictim.
 	name     nodeName
 	sequence uint64
 }
@@ -136,7 +136,7 @@ func (e *environment) prepareMove(ctx context.Context, name nodeName, moved *Nod
 	return nil
 }
 
-// countLookup notes a lookup of the directory n, and reports whether those are frequent enough for a grant.
+// countLookup notes a lookup of the directory n, and reports whether its lookups are frequent enough for a grant.
 func (t *Table) countLookup(n *Node) bool {
 	now := time.Now()
 	t.mutex.Lock()
@@ -171,7 +171,7 @@ func (t *Table) stopGrants(n *Node) {
 	}
 }
 
-// findLastGrant returns the node that has got the last grant of name, or nil if that was among the first grantCount of the table.
+// findLastGrant returns the node that has got the last grant of name, or nil if the grant was among the first grantCount of the table.
 func (t *Table) findLastGrant(name nodeName, grantCount uint64) *Node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -21,7 +21,7 @@ var errRebound = errors.New("the name has been bound to another node")
 type Entry struct {
 	Node       *Node
 	Attributes *fs.Attributes
-	// IsRepeated reports that Attributes are those of the last reply, which must be sent as they are.
+	// IsRepeated reports that Attributes are the attributes of the last reply, which must be sent as they are.
 	IsRepeated bool
 }
 

@@ -44,7 +44,7 @@ type Node struct {
 	releaseInode func()
 	grant        grantState
 
-	// parentID and grantParentID repeat those of name and grant.name, for readers without the mutex.
+	// parentID and grantParentID repeat the parent IDs of name and grant.name, for readers without the mutex.
 	parentID, grantParentID atomic.Uint64
 	// appenderCount is the number of open handles with O_APPEND.
 	appenderCount atomic.Int32

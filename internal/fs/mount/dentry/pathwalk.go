@@ -97,7 +97,7 @@ func (w *pathWalks) recordCheck(threadID uint32, directory *Node, grantParentID 
 	return slot.walkPosition
 }
 
-// recordStatPath keeps statPath for the later steps of the walk, unless that has left position.
+// recordStatPath keeps statPath for the later steps of the walk, unless the walk has left position.
 func (w *pathWalks) recordStatPath(position walkPosition, statPath caller.StatPath) {
 	slot := &w[position.threadID%lookupSlotCount]
 	slot.mutex.Lock()

@@ -43,9 +43,9 @@ type submountKeeper struct {
 	files map[*Node]struct{}
 	// formerNames maps the nodeName from which one of those has been rebound to its *Node. The kernel may have yet to move it.
 	formerNames sync.Map
-	// movingNodes is the set of those for which startMove has a call in progress.
+	// movingNodes is the set of the nodes for which startMove has a call in progress.
 	movingNodes sync.Map
-	// These count those calls, and those of startFileMove.
+	// These count those calls, and the calls of startFileMove.
 	startedMoveCount, endedMoveCount atomic.Uint64
 	// retryingThreads has the ID of each thread whose call the kernel may repeat because a move has yet to end.
 	// The value is a func() bool that reports whether the call has failed.
@@ -88,7 +88,7 @@ func (k *submountKeeper) listSubmountEntries() map[nodeName]*Node {
 	return entries
 }
 
-// findDepartedDirectory returns the directory that the kernel still has under name, if that has a mount on it or below it.
+// findDepartedDirectory returns the directory that the kernel still has under name, if the directory has a mount on it or below it.
 func (k *submountKeeper) findDepartedDirectory(name nodeName, bound *Node) *Node {
 	departed := bound
 	if former, isFormer := k.formerNames.Load(name); isFormer && bound == nil {
@@ -125,7 +125,7 @@ func (k *submountKeeper) replacesMountPoint(name nodeName, appenderNode *Node) b
 	return hasMount
 }
 
-// updateSubmountsLocked follows the changes of this namespace. Nothing reports those of others, so it looks for them only with mayDetach.
+// updateSubmountsLocked follows the changes of this namespace. Nothing reports the changes of others, so it looks for them only with mayDetach.
 func (k *submountKeeper) updateSubmountsLocked(mayDetach bool) {
 	startTime := time.Now()
 	count, _ := unix.Poll([]unix.PollFd{{Fd: int32(k.descriptor), Events: unix.POLLPRI}}, 0)
@@ -157,7 +157,7 @@ func (k *submountKeeper) isBelowPlaceholder(n *Node) bool {
 	return slices.ContainsFunc(k.Nodes.listAncestry(n), func(ancestor *Node) bool { return ancestor.isInPlaceholder.Load() })
 }
 
-// keepSubmounts precedes the reply to a LOOKUP of name, which had the node bound, and has found attributes or, if those are nil, no entry.
+// keepSubmounts precedes the reply to a LOOKUP of name, which had the node bound, and has found attributes or, if attributes are nil, no entry.
 func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) error {
 	if isNodeOf(bound, attributes) {
 		return nil
@@ -209,7 +209,7 @@ func (k *submountKeeper) findDirectoryPath(ctx context.Context, inode uint64) (s
 	return k.FileSystem.FindPathBelow(ctx, k.Nodes.FindNode(fuse.FUSE_ROOT_ID).Inode, inode)
 }
 
-// findCurrentPaths returns the path of directory or, if that has been removed, those of its former subdirectories that lead to a mount.
+// findCurrentPaths returns the path of directory or, if directory has been removed, the paths of its former subdirectories that lead to a mount.
 func (k *submountKeeper) findCurrentPaths(ctx context.Context, directory *Node) (map[*Node]string, error) {
 	path, err := k.findDirectoryPath(ctx, directory.Inode)
 	if errno := fs.GetErrno(err); errno != unix.ENOENT && errno != unix.ESTALE {

@@ -112,7 +112,7 @@ func (t *Table) confirmThreadLocked(threadID uint32) {
 	}
 }
 
-// AppendGrants appends to entries those that the kernel may use in directoryID.
+// AppendGrants appends to entries the grants that the kernel may use in directoryID.
 func (t *Table) AppendGrants(entries []Entry, directoryID uint64) []Entry {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

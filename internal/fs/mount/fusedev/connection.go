@@ -53,7 +53,7 @@ type Connection struct {
 	device uint64
 	// coveredDevice is st_dev of the stale mount beneath this one, or 0.
 	coveredDevice uint64
-	// descriptor is that of devicePath, and is valid until Serve returns.
+	// descriptor is the descriptor of devicePath, and is valid until Serve returns.
 	descriptor int
 	// detachedRoot is an O_PATH descriptor of a detached mount, and otherwise -1, because it would prevent the unmount.
 	detachedRoot int

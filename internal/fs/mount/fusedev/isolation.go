@@ -85,7 +85,7 @@ func IsDroppingFiles(threadID uint32) bool {
 	return isDropping
 }
 
-// dropInheritedFiles closes the descriptors of an isolated thread, except the standard ones and those of the poller.
+// dropInheritedFiles closes the descriptors of an isolated thread, except the standard ones and the descriptors of the poller.
 func dropInheritedFiles() {
 	threadID := uint32(unix.Gettid())
 	droppingThreads.Store(threadID, nil)
@@ -98,7 +98,7 @@ func dropInheritedFiles() {
 	_ = unix.CloseRange(first, math.MaxUint32, 0)
 }
 
-// listPollerDescriptors returns, in order, descriptors that include those of the Go scheduler, which uses them on any thread.
+// listPollerDescriptors returns, in order, descriptors that include the descriptors of the Go scheduler, which uses them on any thread.
 // openDevice makes the first call, before a mount has descriptors of the same types.
 var listPollerDescriptors = sync.OnceValue(func() (descriptors []uint) {
 	time.Sleep(time.Nanosecond) // The first timer creates the poller.

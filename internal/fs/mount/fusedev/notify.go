@@ -40,7 +40,7 @@ func (c *Connection) InvalidateEntry(parentID uint64, name string) {
 	_, _ = unix.Writev(c.descriptor, [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength), []byte(name + "\x00")})
 }
 
-// PruneNodes makes the kernel forget those of nodeIDs that nothing uses, as memory pressure would. nodeIDs is not empty.
+// PruneNodes makes the kernel forget the nodes in nodeIDs that nothing uses, as memory pressure would. nodeIDs is not empty.
 // It takes no lock of a directory, and detaches no mount. It returns false if the kernel lacks the notification.
 func (c *Connection) PruneNodes(nodeIDs []uint64) bool {
 	var message struct {

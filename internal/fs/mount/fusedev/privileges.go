@@ -58,7 +58,7 @@ func checkUserNamespace() error {
 	return nil
 }
 
-// RaiseSysctl raises the integer sysctl name, such as "fs.fuse.max_pages_limit", to minimum, and logs that. It never lowers one.
+// RaiseSysctl raises the integer sysctl name, such as "fs.fuse.max_pages_limit", to minimum, and logs the change. It never lowers one.
 func RaiseSysctl(name string, minimum int, logger *slog.Logger) error {
 	path := "/proc/sys/" + strings.ReplaceAll(name, ".", "/")
 	content, err := os.ReadFile(path)

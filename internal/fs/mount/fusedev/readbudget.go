@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MinReadBudget, or the length of minAdmittedCount requests if that is more, bounds
+	// MinReadBudget, or the length of minAdmittedCount requests if the length is more, bounds
 	// the buffers of the direct reads of at least minBudgetedLength that are in progress.
 	MinReadBudget     = 48 << 20
 	minAdmittedCount  = 4

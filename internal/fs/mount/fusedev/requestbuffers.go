@@ -9,7 +9,7 @@ import (
 const (
 	// smallDataLength is the most data that a small buffer holds.
 	smallDataLength = 1 << 20
-	// A request of over maxCopiedLength bytes keeps its large buffer, unless maxKeptBufferCount of those are in use.
+	// A request of over maxCopiedLength bytes keeps its large buffer, unless maxKeptBufferCount large buffers are in use.
 	maxCopiedLength    = 32 << 10
 	maxKeptBufferCount = 16
 )

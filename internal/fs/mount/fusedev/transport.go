@@ -228,7 +228,8 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 	t.connection.metrics.recordRequest(startTime, header.Opcode, reply[:length])
 	isOverlapped := t.handlerCount.Add(-1) > 0
 	// With asynchronous I/O and readahead, one thread has several requests outstanding.
-	if (header.Opcode == opcodeRead || header.Opcode == opcodeWrite) && (isOverlapped || t.hasSoleCaller() && t.hasQueuedRequest()) {
+	isTransfer := header.Opcode == opcodeRead || header.Opcode == opcodeWrite
+	if isTransfer && (isOverlapped || t.hasSoleCaller() && t.hasQueuedRequest()) {
 		t.runLength.Store(0)
 	}
 	t.connection.writeReply(&header, reply[:length])

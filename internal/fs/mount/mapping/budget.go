@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// copyMemoryDivisor is the ratio of the memory that a mount may use to that of its page copies.
+	// copyMemoryDivisor is the ratio of the memory that a mount may use to the memory of its page copies.
 	copyMemoryDivisor = 16
 	// refusalFactor is the multiple of that limit from which page reads fail, if no copy can be spilled.
 	refusalFactor = 4
@@ -78,7 +78,7 @@ func (f *mappedFile) waitForCopySpace() error {
 	}
 	budget, err := &f.server.budget, f.server.spillCopies()
 	if count := budget.pageCount.Load(); err != nil && count >= refusalFactor*budget.maxPageCount.Load() {
-		return fmt.Errorf("%d page copies are in memory, and none can be spilled: %v", count, err) //nolint:errorlint // Its errno is not that of the read.
+		return fmt.Errorf("%d page copies are in memory, and none can be spilled: %v", count, err) //nolint:errorlint // Its errno is not the errno of the read.
 	}
 	return nil
 }

@@ -10,7 +10,7 @@
 //  1. No cached page is older than a change that has returned. A change updates the pages whose
 //     bytes differ (update.go). Before the writers stop waiting, all pages are dropped (expiry.go),
 //     and they wait longer if that takes long (droptime.go).
-//  2. A writeback commits exactly the bytes that programs have stored: those that differ from the
+//  2. A writeback commits exactly the bytes that programs have stored: the bytes that differ from the
 //     mount's copy of their page, and lie within the file (pagecopy.go, writeback.go).
 //  3. A page that can be dirty is updated in place, because a direct read may have pinned it as its
 //     buffer. Only an expiry, a truncation of the page or a failed commit drops it. At the limit on

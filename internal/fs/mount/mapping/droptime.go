@@ -71,8 +71,8 @@ func (f *mappedFile) estimateDrop() (duration time.Duration, isWritable bool) {
 
 func (f *mappedFile) isWritableLocked() bool { return f.needsCopies || f.mayHaveStores.Load() }
 
-// selectExpiryMargin returns the margin that follows current. The drop takes duration beside those of all files, and
-// writableDuration beside those that cannot start early. The margin falls only if it would for 1.5 times these durations.
+// selectExpiryMargin returns the margin that follows current. The drop takes duration beside the drops of all files, and
+// writableDuration beside the drops that cannot start early. The margin falls only if it would for 1.5 times these durations.
 func selectExpiryMargin(current, duration, writableDuration time.Duration) time.Duration {
 	computeMargin := func(duration, writableDuration time.Duration) (margin time.Duration) {
 		for margin < max(duration-freeEarlyDropDuration, writableDuration-freeDropDuration) {

@@ -79,7 +79,7 @@ func (f *mappedFile) startFlush() {
 	f.server.startStep(func(ctx context.Context) { _ = f.flushWithoutCaller(ctx) }) // The commits record their own failures.
 }
 
-// settleUpdates starts a flush if that ends the need for retrievals.
+// settleUpdates starts a flush if a flush ends the need for retrievals.
 func (f *mappedFile) settleUpdates() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -94,7 +94,7 @@ func (f *mappedFile) settleUpdates() {
 	})
 }
 
-// describeKernelError hides the errno of err, which would be taken for that of the program's call.
+// describeKernelError hides the errno of err, which would be taken for the errno of the program's call.
 func describeKernelError(action string, inode uint64, err error) error {
 	if err == nil {
 		return nil

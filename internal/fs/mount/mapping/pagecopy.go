@@ -10,7 +10,7 @@ type pageCopy struct {
 	supplySequence, updateSequence uint64
 	// isUncommitted is nil, or marks the bytes of a failed commit, whose value in the file is unknown.
 	isUncommitted []bool
-	// isUpdated is nil, or marks the bytes of recent updates. A writeback may have been taken before those, and
+	// isUpdated is nil, or marks the bytes of recent updates. A writeback may have been taken before the updates, and
 	// a program may have stored the former value since. Only the kernel's current page tells which has happened.
 	isUpdated []bool
 	// isStoring reports that the kernel may not have the bytes of the last update yet.

@@ -12,7 +12,7 @@ import (
 // blockPageCount is the number of pages in the kernel's default readahead.
 const blockPageCount = 32
 
-// unknownFingerprint is that of a page whose copy has stores. It makes the next update compare the bytes.
+// unknownFingerprint is the fingerprint of a page whose copy has stores. It makes the next update compare the bytes.
 const unknownFingerprint = math.MaxUint64
 
 var (
@@ -25,7 +25,7 @@ var (
 type pageTable struct {
 	// fingerprints is keyed by the offset of a block. It has the fs.View.GetFingerprint of each supplied page, and 0 for the others.
 	fingerprints map[int64]*[blockPageCount]uint64
-	// copies holds the pages that may become dirty, by offset. updatedCopies holds those with pageCopy.isUpdated.
+	// copies holds the pages that may become dirty, by offset. updatedCopies holds the pages with pageCopy.isUpdated.
 	copies, updatedCopies map[int64]*pageCopy
 	// spilledBlocks holds the other copies, by the offset of their block. It is nil exactly if copies is.
 	spilledBlocks map[int64]*spilledBlock

@@ -35,7 +35,7 @@ type Config struct {
 	NewContext func(byteCount int64) (context.Context, context.CancelFunc)
 	// NewReadContext is NewContext for a page read of threadID, which a fatal signal may end.
 	NewReadContext func(threadID uint32) (context.Context, context.CancelFunc)
-	// GetCredentials returns those with which a writeback commits.
+	// GetCredentials returns the credentials with which a writeback commits.
 	GetCredentials func(*fuse.WriteIn) fs.Credentials
 	// OnWritable is called once MayHaveStores has become true for inode, before a store is possible. It must not wait for the cluster.
 	OnWritable func(inode uint64)
@@ -65,7 +65,7 @@ type Server struct {
 	mutex sync.RWMutex
 	// These hold the same files: the open ones, and the closed ones that the kernel may still cache.
 	filesByInode, filesByNodeID map[uint64]*mappedFile
-	// watchedFiles holds the open files that have pages, and closedFiles those that sweepClosedFiles has yet to examine.
+	// watchedFiles holds the open files that have pages, and closedFiles the files that sweepClosedFiles has yet to examine.
 	watchedFiles, closedFiles map[*mappedFile]struct{}
 	backingFiles              map[uint64]backingFile
 	lastID                    uint64
@@ -153,7 +153,7 @@ func (s *Server) UpdatePages(ctx context.Context, inode uint64, changed pageread
 	return nil
 }
 
-// ShowSize must precede each reply that tells a program that inode has size bytes or more. It returns once a mapping can use those.
+// ShowSize must precede each reply that tells a program that inode has size bytes or more. It returns once a mapping can use the bytes.
 func (s *Server) ShowSize(ctx context.Context, inode uint64, size int64) error {
 	if file := s.findFile(inode); file != nil && !file.recordShownSize(size) {
 		return file.updatePages(ctx, pagereads.Interval{})

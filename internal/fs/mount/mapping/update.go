@@ -33,7 +33,7 @@ var errOutdatedSnapshot = errors.New("the file may have grown since the snapshot
 type updateState struct {
 	// No cached page is older than refreshedVersion.
 	refreshedVersion fs.ContentVersion
-	// refreshedPeriod is that of the last refresh.
+	// refreshedPeriod is the period of the last refresh.
 	refreshedPeriod fs.CachePeriod
 	// These are zero unless an update is running.
 	updateStartTime, updateProgressTime time.Time

@@ -121,7 +121,7 @@ func (t *Table) hasReadLocked(read *Read) bool {
 	return isFound
 }
 
-// DropPages passes all pages of interval to invalidate, except those of the reads that mode skips.
+// DropPages passes all pages of interval to invalidate, except the pages of the reads that mode skips.
 // An invalidation that may have reached such a read continues in tasks, and the pages around the read get new ones.
 func (t *Table) DropPages(interval Interval, mode SkipMode, tasks *concurrent.Group, invalidate func(offset, length int64)) {
 	t.mutex.Lock()

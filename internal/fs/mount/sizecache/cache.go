@@ -24,7 +24,7 @@ const (
 type Inode interface {
 	// ReadCachedSize reports false if the kernel has no inode.
 	ReadCachedSize() (size int64, isKnown bool)
-	// Stat makes a stat whose GETATTR gets the size that getSize returns, or is discarded if that reports false.
+	// Stat makes a stat whose GETATTR gets the size that getSize returns, or is discarded if getSize reports false.
 	Stat(getSize func() (size int64, isValid bool))
 	// RunWithLock runs function while the inode lock is held exclusively, unless the kernel has no inode.
 	RunWithLock(function func())

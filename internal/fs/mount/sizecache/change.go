@@ -36,7 +36,7 @@ type unappliedRaise struct {
 	// threadID is 0 unless they all went to one thread.
 	threadID uint32
 	size     int64
-	// loweringCount is that of the cache at the first reply.
+	// loweringCount is the count of the cache at the first reply.
 	loweringCount int
 	// isObservable reports that nothing else can raise the cached size that far.
 	isObservable bool
@@ -113,7 +113,7 @@ func (c *Cache) mayReplyUndoLocked(size int64, includesPages bool) bool {
 	return update != nil && (update.watch != nil && update.size < size || update.watch == nil && includesPages)
 }
 
-// startLockBarrierLocked queues the mount for the inode lock. While it has that, nothing prevents a lowering.
+// startLockBarrierLocked queues the mount for the inode lock. While it has the lock, nothing prevents a lowering.
 func (c *Cache) startLockBarrierLocked() {
 	if c.hasLockBarrier {
 		return

@@ -22,7 +22,7 @@ const (
 
 // gateState is the part of Cache that decides whether a read needs the gate.
 type gateState struct {
-	// refreshedPeriod is that of the last refresh. It is zero until the first readable handle has been prepared.
+	// refreshedPeriod is the period of the last refresh. It is zero until the first readable handle has been prepared.
 	refreshedPeriod fs.CachePeriod
 	// isOutdated is set until a refresh has ended that began after the last rise of expiryCount.
 	isOutdated  bool
@@ -109,7 +109,7 @@ func (c *Cache) closeGate(includesSize bool) bool {
 	return isSubscribed
 }
 
-// startRefresh refreshes the cache in the background. That fails only in an outage, after which the subscription repeats it.
+// startRefresh refreshes the cache in the background. The refresh fails only in an outage, after which the subscription repeats it.
 func (c *Cache) startRefresh() {
 	c.table.config.Tasks.StartTask(func() { _ = c.refresh(c.table.config.Lifetime, fs.ContentVersion{}) })
 }

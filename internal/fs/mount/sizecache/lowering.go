@@ -27,7 +27,7 @@ type loweringState struct {
 
 type sizingStat struct {
 	size int64
-	// expiryCount is that of the cache at the reply.
+	// expiryCount is the count of the cache at the reply.
 	expiryCount int
 	// isRevoked reports that the stat can no longer set the size, although it may have done so.
 	isRevoked bool
@@ -53,7 +53,7 @@ func (c *Cache) mayLowerLocked(size int64) bool {
 	return c.maxSize > size && isFinal && c.resizeCount == 0 && isNewest && mayRaise && !c.isAwaitedByBufferedReadLocked(size)
 }
 
-// tryLoweringLocked makes the cached size that of c.version unless concurrent calls prevent that. The mutex is released meanwhile.
+// tryLoweringLocked makes the cached size the size of c.version unless concurrent calls prevent that. The mutex is released meanwhile.
 func (c *Cache) tryLoweringLocked(ctx context.Context) {
 	if c.unappliedRaise.isObservable && c.unappliedRaise.size > c.version.Length {
 		c.readCachedSizeLocked()

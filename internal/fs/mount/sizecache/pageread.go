@@ -29,9 +29,9 @@ var ErrPageAwaited = errors.New("a change of the file waits for the page")
 type pageState struct {
 	// hasPages is set by the first page read. The kernel can keep the pages after the last close.
 	hasPages bool
-	// pageTimestamp is that of a version than which no cached page is older. nextPageTimestamp replaces it after the running drop.
+	// pageTimestamp is the timestamp of a version than which no cached page is older. nextPageTimestamp replaces it after the running drop.
 	pageTimestamp, nextPageTimestamp int64
-	// shortPageEnd is the lowest end of the file in a cached page, or noLimit. droppedShortPageEnd is that of the pages in the running drop.
+	// shortPageEnd is the lowest end of the file in a cached page, or noLimit. droppedShortPageEnd is the lowest end of the pages in the running drop.
 	shortPageEnd, droppedShortPageEnd int64
 	// shortReadThreadIDs holds the threads that have requested those pages.
 	shortReadThreadIDs []uint32
@@ -111,7 +111,7 @@ func (c *Cache) attemptRead(ctx context.Context, read pageRead) (length int, isA
 	return length, true, nil
 }
 
-// readPages reads the current pages, or those of buffered unless that is nil.
+// readPages reads the current pages, or the pages of buffered unless buffered is nil.
 func readPages(ctx context.Context, read pageRead, buffered *bufferedRead) (length int, _ fs.ContentVersion, err error) {
 	var view *fs.View
 	if buffered != nil {

@@ -112,7 +112,7 @@ func (c *Cache) showVersionLocked(ctx context.Context, version fs.ContentVersion
 	return nil
 }
 
-// raiseUnprovenLocked raises the cached size although an unapplied reply may undo that.
+// raiseUnprovenLocked raises the cached size although an unapplied reply may undo the raise.
 // During a truncation, stat returns at most the cached size. The mutex is released meanwhile.
 func (c *Cache) raiseUnprovenLocked(ctx context.Context, version fs.ContentVersion) {
 	if !c.isDropping && c.shortPageEnd < version.Length {
@@ -155,7 +155,7 @@ func (c *Cache) ShowBytes(ctx context.Context, endOffset int64) error {
 }
 
 // PrepareSeekReply returns the size for the GETATTR of lseek(SEEK_END), once the kernel caches that of version or a
-// later one. lseek returns the cached size, and not that of the reply. Its caller holds the inode lock.
+// later one. lseek returns the cached size, and not the size of the reply. Its caller holds the inode lock.
 func (c *Cache) PrepareSeekReply(ctx context.Context, version fs.ContentVersion) (int64, error) {
 	c.RecordExclusiveRequest()
 	c.mutex.Lock()

@@ -54,7 +54,7 @@ func (s *Server) lookUpIndex(ctx context.Context, parentID uint64, out *fuse.Ent
 }
 
 // listVersions returns at most maxCount snapshots that contain directory, the newest first.
-// It includes those that are damaged, so that their lookup reports the damage.
+// It includes the snapshots that are damaged, so that their lookup reports the damage.
 func (s *Server) listVersions(ctx context.Context, directory uint64, maxCount int) (versions []*fs.Snapshot, _ error) {
 	snapshots, err := s.config.FileSystem.ListSnapshots(ctx)
 	for _, snapshot := range slices.Backward(snapshots) {

@@ -17,7 +17,7 @@ type node struct {
 	name nodeName
 	// snapshot is nil for an index.
 	snapshot *fs.Snapshot
-	// attributes never change. Those of an index have the inode of its live directory.
+	// attributes never change. The attributes of an index have the inode of its live directory.
 	attributes *fs.Attributes
 	// ancestors are the directories above a version, in its snapshot.
 	ancestors []*fs.Attributes
@@ -32,7 +32,7 @@ type nodeName struct {
 
 func (n *node) isIndex() bool { return n.snapshot == nil }
 
-// getTimestamp identifies the snapshot of the node. No snapshot has that of an index.
+// getTimestamp identifies the snapshot of the node. No snapshot has the timestamp of an index.
 func (n *node) getTimestamp() int64 {
 	if n.isIndex() {
 		return 1

@@ -97,7 +97,7 @@ func (s *Server) Rename(cancel <-chan struct{}, input *fuse.RenameIn, oldName, n
 	return s.convertRemovalStatus(nodeName{input.NodeId, oldName}, s.live.Rename(cancel, input, oldName, newName))
 }
 
-// convertRemovalStatus gives EROFS if the live directory lacks the removed name because that is its index.
+// convertRemovalStatus gives EROFS if the live directory lacks the removed name because the name is its index.
 func (s *Server) convertRemovalStatus(removed nodeName, status fuse.Status) fuse.Status {
 	if status == fuse.ENOENT && removed.name == fs.SnapshotDirectoryName && s.nodes.findChild(removed) != nil {
 		return fuse.EROFS

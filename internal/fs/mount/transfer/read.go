@@ -78,7 +78,7 @@ func (r *Read) serveAlone(ctx context.Context, destination []byte, copies *buffe
 	return length, err
 }
 
-// beginSplitCall serves the first request of a longer call, and sets r.split if that succeeds.
+// beginSplitCall serves the first request of a longer call, and sets r.split if the request succeeds.
 func (r *Read) beginSplitCall(ctx context.Context, destination []byte) (int, error) {
 	for snapshotCount := 1; ; snapshotCount++ {
 		split := &splitCall{call: r.call, file: r.file, offset: r.request.Offset}

@@ -1,7 +1,7 @@
 package transfer
 
 // After a failed asynchronous write past its cached size, the kernel truncates the file to that size,
-// which would discard what others have appended. The request equals that of ftruncate, and the
+// which would discard what others have appended. The request equals the request of ftruncate, and the
 // kernel ignores its result. See journal/bugs/k3-rollback-truncates-appends.md.
 
 import (

@@ -17,7 +17,7 @@ const sweepInterval = 5 * time.Second
 type splitCall struct {
 	call caller.Call
 	file *File
-	// offset is that of the first request, and nextOffset that of the next one.
+	// offset is the offset of the first request, and nextOffset the offset of the next one.
 	// For an append they are the kernel's offsets, not the file's.
 	offset, nextOffset int64
 	// snapshot is nil for a write, all of which has been committed or staged.

@@ -20,7 +20,7 @@ const (
 	// The budget for staging admits those at once, so freeing their data would only add page faults and a copy.
 	heldWriteCount        = 8
 	maxHeldLongWriteBytes = 32 << 20
-	// maxUndroppedBytes bounds the data of the requests whose buffer is unknown, such as those of rings. A further one fails.
+	// maxUndroppedBytes bounds the data of the requests whose buffer is unknown, such as the requests of rings. A further one fails.
 	maxUndroppedBytes = 2 << 30
 )
 
@@ -42,7 +42,7 @@ type Write struct {
 	isAtCachedSize bool
 	// heldLength is the request's part of Service.heldWriteBytes.
 	heldLength int64
-	// offset is that of the call in the file, once it has committed.
+	// offset is the offset of the call in the file, once it has committed.
 	offset int64
 }
 

@@ -84,7 +84,7 @@ func (n Nodes) runRound(ctx context.Context, command *wire.NamedSnapshotCommand,
 type barrierResult struct {
 	responses       []*wire.BarrierResponse
 	failedAddresses []string
-	// err is that of the first of failedAddresses.
+	// err is the error of the first of failedAddresses.
 	err error
 }
 

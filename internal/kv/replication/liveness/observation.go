@@ -29,7 +29,9 @@ func (o *Observation) RecordOrigin(origin int64, minReadTime, now time.Duration)
 func isMoveConfirmed(observations []Observation, origin, nextOrigin int64) bool {
 	var startTimes, endTimes []time.Duration
 	for _, o := range observations {
-		if o.startTime <= o.endTime && (origin < nextOrigin && nextOrigin <= o.Origin || o.Origin <= nextOrigin && nextOrigin < origin) {
+		confirmsIncrease := origin < nextOrigin && nextOrigin <= o.Origin
+		confirmsDecrease := o.Origin <= nextOrigin && nextOrigin < origin
+		if o.startTime <= o.endTime && (confirmsIncrease || confirmsDecrease) {
 			startTimes, endTimes = append(startTimes, o.startTime), append(endTimes, o.endTime)
 		}
 	}

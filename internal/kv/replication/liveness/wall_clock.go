@@ -90,7 +90,7 @@ func (c *WallClock) IsKnown() bool {
 	return c.agreement.Load() != nil
 }
 
-// ReadTime returns the node's own wall time if that is within MaxClockOffset of the agreed one, and otherwise
+// ReadTime returns the node's own wall time if the own time is within MaxClockOffset of the agreed one, and otherwise
 // the latter. maxTime is not behind the true time unless most clocks are. Both are 0 while the time is unknown.
 func (c *WallClock) ReadTime() (wallTime, maxTime int64) {
 	current := c.agreement.Load()

@@ -78,7 +78,7 @@ func (b Binary) RunSeed(ctx context.Context, seed uint64, arguments ...string) R
 }
 
 // RunSeeds runs seedCount seeds from firstSeed, processCount at a time. It passes each
-// result to handleResult, one at a time, and starts no more seeds once that returns false.
+// result to handleResult, one at a time, and starts no more seeds once handleResult returns false.
 // A seed that the end of ctx interrupts has no result.
 func (b Binary) RunSeeds(ctx context.Context, firstSeed, seedCount uint64, processCount int, handleResult func(Result) bool) {
 	var mutex sync.Mutex
