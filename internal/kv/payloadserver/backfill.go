@@ -145,15 +145,18 @@ func (s *Server) backfillRange(ctx context.Context, replica *replication.Replica
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	remainingCount, err := s.countMissingParts(replica)
+	remainingCount, err := s.countMissingParts(replica, true)
 	if err != nil {
 		return err
 	}
 	previous, summary := entry.summary.Load(), passSummary{minSpareCount: math.MaxInt32}
+	if replica.GetDescriptor().Code == nil {
+		remainingCount = max(remainingCount-previous.abandonedCount, 0)
+	}
 	var failure error
 	for cursor := getHolderSpan(replica.GetDescriptor()).Start; cursor != nil; remainingCount = max(remainingCount-batchLength, 0) {
 		// Until the pass ends, what the last one found lost still counts.
-		progress := passSummary{summary.missingCount + max(remainingCount-previous.abandonedCount, 0), max(summary.lostCount, previous.lostCount), previous.abandonedCount, -1}
+		progress := passSummary{summary.missingCount + remainingCount, max(summary.lostCount, previous.lostCount), previous.abandonedCount, -1}
 		if progress.lostCount == 0 {
 			progress.minSpareCount = max(min(summary.minSpareCount, s.estimateSpareCount(replica.GetDescriptor())), 0)
 		}

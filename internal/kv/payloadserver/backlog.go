@@ -74,7 +74,7 @@ func (s *Server) HasBacklog(descriptor *wire.RangeDescriptor) bool {
 	if err != nil {
 		return true
 	}
-	count, err := s.countMissingParts(replica)
+	count, err := s.countMissingParts(replica, false)
 	if err != nil || count == 0 {
 		return err != nil
 	}
@@ -83,14 +83,26 @@ func (s *Server) HasBacklog(descriptor *wire.RangeDescriptor) bool {
 }
 
 // countMissingParts omits those that are expected from their writers.
-func (s *Server) countMissingParts(replica *replication.Replica) (count int64, err error) {
+func (s *Server) countMissingParts(replica *replication.Replica, omitsUnacknowledged bool) (count int64, err error) {
 	err = replica.View(func(descriptor *wire.RangeDescriptor) error {
-		return s.store.ScanMissing(getHolderSpan(descriptor), func(_ []byte, id wire.PayloadID) bool {
-			if !s.arrivals.isExpected(id) {
+		return s.store.ScanMissing(getHolderSpan(descriptor), func(holder []byte, id wire.PayloadID) bool {
+			if isOmitted := s.arrivals.isExpected(id) || omitsUnacknowledged && s.isUnacknowledged(descriptor, holder); !isOmitted {
 				count++
 			}
 			return true
 		})
 	})
 	return count, err
+}
+
+// isUnacknowledged reports whether the missing part of holder shows that its write has not succeeded.
+// A coded write needs every voter, so no file depends on a marked key whose fragment never reached this one.
+func (s *Server) isUnacknowledged(descriptor *wire.RangeDescriptor, holder []byte) bool {
+	if descriptor.Code == nil || descriptor.FindReplica(s.config.NodeID).GetRole() == wire.ReplicaDescriptor_LEARNER {
+		return false
+	}
+	part := &missingPart{holder: holder}
+	value := s.readHolder(part)
+	part.reference = value.GetPayload()
+	return value.GetIsMarked() && part.reference.GetCode() != nil && !s.hasArrived(descriptor, part)
 }

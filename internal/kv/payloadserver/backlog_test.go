@@ -70,3 +70,21 @@ func TestLaggingMemberReportsNoDeletedPayloadAsLost(t *testing.T) {
 		f.WaitUntil("the backlog has ended", func() bool { return f.getBacklog(2) == nil })
 	})
 }
+
+func TestFailedCodedWriteIsNotReportedAsDegraded(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		reference, code := wire.NewPayloadReference([]byte("never sent")), f.getReplica(0).GetDescriptor().Code
+		reference.Code, reference.BlockChecksums = code, make([]uint32, code.GetFragmentCount())
+		f.CrashNode(5)
+		f.dropCalls("", payloadclient.MethodInventory)
+		require.NoError(t, f.client.KV.CommitByGroup(t.Context(), []*wire.Operation{kvclient.Put(f.group, nil, &wire.Value{Payload: reference}).WithMark()}))
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			require.Nil(t, f.getBacklog(1))
+		}
+		require.True(t, f.getServer(1).HasBacklog(f.getReplica(0).GetDescriptor()), "no pass has been conclusive")
+
+		require.NoError(t, f.client.KV.CommitByGroup(t.Context(), []*wire.Operation{kvclient.Update(f.group, nil).WithoutMark()}))
+		f.WaitUntil("the key counts once a file depends on it", func() bool { return f.getBacklog(1) != nil })
+	})
+}

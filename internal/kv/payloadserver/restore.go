@@ -79,7 +79,9 @@ func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescrip
 		switch failure := failures[index]; {
 		case failure == nil:
 		case !isConclusive || !errors.Is(failure, errTooFewSources):
-			err = cmp.Or(err, failure)
+			if err = cmp.Or(err, failure); s.isUnacknowledged(descriptor, part.holder) {
+				continue
+			}
 			summary.missingCount, summary.minSpareCount = summary.missingCount+1, min(summary.minSpareCount, max(part.getSpareCount(), 0))
 		case part.wasMarked && !s.hasArrived(descriptor, part):
 			summary.abandonedCount++
