@@ -3,7 +3,6 @@ package payloadserver
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -40,11 +39,8 @@ func (s *Server) handleInventory(ctx context.Context, request *wire.PayloadInven
 		}
 	}
 	for index, part := range request.Parts {
-		var position uint64
-		if position, response.IsStored[index], err = s.store.FindPosition(part); err != nil {
+		if response.IsStored[index], err = s.store.IsStored(part); err != nil {
 			return nil, nil, err
-		} else if hasReplica {
-			response.DiskPositions = append(response.DiskPositions, position)
 		}
 	}
 	if hasReplica {
@@ -61,8 +57,6 @@ func (s *Server) queryPeerInventories(ctx context.Context, descriptor *wire.Rang
 	defer cancel()
 	self := descriptor.FindReplica(s.config.NodeID)
 	peers := slices.DeleteFunc(slices.Concat(descriptor.Replicas, descriptor.FormerReplicas, s.listOfferingMembers(descriptor)), func(member *wire.ReplicaDescriptor) bool { return member == self })
-	// All parts of a batch prefer the same sources, which keeps their reads adjacent.
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	responses := concurrent.Map(peers, wire.MaxFragmentCount, func(peer *wire.ReplicaDescriptor) *wire.PayloadInventoryResponse {
 		request := &wire.PayloadInventoryRequest{NodeId: peer.NodeId, Group: descriptor.FirstGroup}
 		for _, part := range parts {
@@ -77,9 +71,6 @@ func (s *Server) queryPeerInventories(ctx context.Context, descriptor *wire.Rang
 		}
 		for index, isStored := range responses[peerIndex].GetIsStored() {
 			if part := parts[index]; isStored {
-				if positions := responses[peerIndex].DiskPositions; len(part.sources) == 0 && index < len(positions) {
-					part.diskPosition = positions[index]
-				}
 				part.sources = append(part.sources, payloadclient.Source{Address: address, Index: part.reference.GetFragmentIndex(peer.Slot)})
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -36,8 +37,6 @@ type missingPart struct {
 	reference *wire.PayloadReference
 	index     int
 	sources   []payloadclient.Source
-	// diskPosition is that at the first source. The others received their parts in about the same order.
-	diskPosition uint64
 	// wasMarked reports that the key was marked before the inventory query, so its write may have been in progress.
 	wasMarked bool
 }
@@ -74,9 +73,7 @@ func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescrip
 	isConclusive, commitIndex := s.queryPeerInventories(ctx, descriptor, parts)
 	// The peers free a part when they apply the deletion of its key.
 	isCurrent := sync.OnceValue(func() bool { return s.waitUntilApplied(ctx, descriptor, commitIndex) })
-	slices.SortStableFunc(parts, func(a, b *missingPart) int {
-		return cmp.Or(cmp.Compare(a.getSpareCount(), b.getSpareCount()), cmp.Compare(a.diskPosition, b.diskPosition))
-	})
+	slices.SortStableFunc(parts, func(a, b *missingPart) int { return cmp.Compare(a.getSpareCount(), b.getSpareCount()) })
 	failures := concurrent.Map(parts, maxRestoreCount, func(part *missingPart) error { return s.restorePart(ctx, descriptor, part) })
 	for index, part := range parts {
 		switch failure := failures[index]; {
@@ -168,6 +165,7 @@ func (s *Server) fetchPart(ctx context.Context, own *wire.PayloadReference, part
 	} else if err := s.store.CheckBackfillSpace(int(own.Length)); err != nil {
 		return nil, err
 	}
+	rand.Shuffle(len(part.sources), func(i, j int) { part.sources[i], part.sources[j] = part.sources[j], part.sources[i] })
 	data, err := payloadclient.Restore(ctx, s.config.Client, part.reference, part.sources, payloadclient.Interval{Index: part.index, Length: int(own.Length)})
 	if err != nil {
 		return nil, err

@@ -450,9 +450,7 @@ type PayloadInventoryResponse struct {
 	// has_key answers an offer. It is empty if the node has no replica of group.
 	HasKey []bool `protobuf:"varint,3,rep,packed,name=has_key,json=hasKey,proto3" json:"has_key,omitempty"`
 	// commit_index covers every deletion that is_stored reflects. It is 0 if the node has no replica of group.
-	CommitIndex uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// disk_positions orders the stored parts as they are on the disk. It is empty if the node has no replica of group.
-	DiskPositions []uint64 `protobuf:"varint,5,rep,packed,name=disk_positions,json=diskPositions,proto3" json:"disk_positions,omitempty"`
+	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,13 +511,6 @@ func (x *PayloadInventoryResponse) GetCommitIndex() uint64 {
 		return x.CommitIndex
 	}
 	return 0
-}
-
-func (x *PayloadInventoryResponse) GetDiskPositions() []uint64 {
-	if x != nil {
-		return x.DiskPositions
-	}
-	return nil
 }
 
 // CatchUpPayloadsRequest returns once the member of range on node_id has synced
@@ -681,15 +672,14 @@ const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x123\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1d.nereid.wire.PayloadReferenceR\x05parts\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x06R\x05group\x12(\n" +
-	"\x10offering_node_id\x18\x04 \x01(\x06R\x0eofferingNodeId\"\xba\x01\n" +
+	"\x10offering_node_id\x18\x04 \x01(\x06R\x0eofferingNodeId\"\x93\x01\n" +
 	"\x18PayloadInventoryResponse\x12\x1b\n" +
 	"\tis_stored\x18\x01 \x03(\bR\bisStored\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
 	"\ahas_key\x18\x03 \x03(\bR\x06hasKey\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12%\n" +
-	"\x0edisk_positions\x18\x05 \x03(\x04R\rdiskPositions\"e\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"e\n" +
 	"\x16CatchUpPayloadsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\"|\n" +

@@ -26,14 +26,8 @@ func (s *Store) ScanMissing(span engine.Span, visit func(holder []byte, id wire.
 
 // IsStored reports whether the payload is present, and not known to be corrupt.
 func (s *Store) IsStored(reference *wire.PayloadReference) (bool, error) {
-	_, isStored, err := s.FindPosition(reference)
-	return isStored, err
-}
-
-// FindPosition is IsStored with the offset of the payload in the concatenation of all segments.
-func (s *Store) FindPosition(reference *wire.PayloadReference) (position uint64, isStored bool, err error) {
 	location, err := readLocation(s.engine, reference.GetID())
-	return location.GetSegmentId()*uint64(s.config.SegmentBytes) + uint64(location.GetOffset()), location != nil && !location.IsCorrupt, err
+	return location != nil && !location.IsCorrupt, err
 }
 
 // ConfirmStored is IsStored for a payload whose holder is committed. If it is true,
