@@ -79,7 +79,7 @@ func serveImage(imagePath, mountPoint string) error {
 	}
 	root, model := &fs.Inode{}, &diskModel{}
 	server, err := fs.Mount(mountPoint, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMount: true, MaxWrite: 1 << 20, MaxBackground: queueDepth, ExtraCapabilities: fuse.CAP_ASYNC_DIO},
+		MountOptions: fuse.MountOptions{DirectMount: true, DisableSplice: true, MaxWrite: 1 << 20, MaxBackground: queueDepth, ExtraCapabilities: fuse.CAP_ASYNC_DIO},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild("disk", root.NewPersistentInode(ctx, &diskFile{image: image, size: info.Size(), model: model}, fs.StableAttr{}), false)
 			root.AddChild("counts", root.NewPersistentInode(ctx, &countsFile{model: model}, fs.StableAttr{}), false)
