@@ -124,5 +124,5 @@ measure_phase "deletion" delete_files
 # shellcheck disable=SC2086
 "$nereid" cluster start "$directory" $node_flags --node-flag=--scrub-interval=40s >/dev/null
 wait_for_status '.scrub.bytes_per_second > 0'
-measure_phase "scrub" wait_for_status '.scrub.bytes_per_second == 0'
+measure_phase "scrub" wait_for_status '.scrub == null'
 read_files 1 3 4
