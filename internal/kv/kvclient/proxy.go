@@ -84,7 +84,7 @@ func (c *Client) callProxy(ctx context.Context, nodeID uint64, reads []*wire.Rea
 		return nil, err
 	}
 	for index, result := range response.ReadResults {
-		if !result.IsOmitted && !c.restoreDetector.admitProxiedCommand(reads[index].Group, result.LastCommand) {
+		if !result.IsOmitted && reads[index].GetSubscribe() == nil && !c.restoreDetector.admitProxiedCommand(reads[index].Group, result.LastCommand) {
 			response.ReadResults[index] = &wire.ReadResult{IsOmitted: true}
 		}
 	}

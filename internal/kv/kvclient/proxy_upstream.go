@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -47,4 +48,28 @@ func (u Upstream) LeaseKeys(ctx context.Context, reads []*wire.Read) ([]*wire.Re
 		result.LastCommand = response.LastCommand
 	}
 	return response.ReadResults, nil
+}
+
+// Subscribe starts a subscription that gets every change, registers at once, and takes no extension.
+func (u Upstream) Subscribe(group uint64, key []byte, subscriber Subscriber) *Subscription {
+	return u.client.Subscribe(group, key, subscriber)
+}
+
+// CommitIdempotent is that of Client.
+func (u Upstream) CommitIdempotent(ctx context.Context, operations ...*wire.Operation) (*wire.Outcome, error) {
+	return u.client.CommitIdempotent(ctx, operations...)
+}
+
+func (c *Client) isUpstream() bool { return c.forwardRecall != nil }
+
+// DescribeGrant returns the newest known version, and a lower bound of the rest of the grant on the leader's clock.
+func (s *Subscription) DescribeGrant() *wire.ReadResult {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &wire.ReadResult{
+		Value:            &wire.Value{Timestamp: s.latest.Timestamp, Fields: []int64{wire.ExtentFieldLength: s.latest.Length}},
+		Timestamp:        s.latest.Timestamp,
+		LastCommand:      s.lastCommand,
+		LeaseNanoseconds: int64(float64(max(s.expiry.Sub(clock.Now()), 0)) / wire.LeaseSafetyFactor),
+	}
 }

@@ -74,5 +74,8 @@ func (c *Client) ObserveOwnChange(change *wire.Change) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.observeVersion(change.GetVersion())
+		if s.hasOwnChange = true; s.proxyNodeID != 0 {
+			s.scheduleRenewal(0)
+		}
 	}
 }

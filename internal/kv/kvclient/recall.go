@@ -46,7 +46,7 @@ func (c *Client) runRecallPoller(nodeID uint64) {
 		if _, err := c.rpc.Call(c.lifetime, address, MethodPollRecalls, request, response, nil); err == nil {
 			c.cache.recallKeys(response.Keys)
 			c.replaceRecalledLeases(response.Keys)
-			c.deliverChanges(response.Changes)
+			c.deliverChanges(nodeID, response.Changes)
 			if c.forwardRecall != nil && c.forwardRecall(c.lifetime, response.Keys) != nil {
 				return
 			}

@@ -37,7 +37,7 @@ type Subscriber interface {
 //  2. The leader grants it for the rest of the leader's own lease.
 //  3. It is registered, lasts longer, and survives a change of the leader.
 //
-// It is safe for concurrent use.
+// From the second stage on, a lease proxy can replace the leader (subscription_proxy.go). It is safe for concurrent use.
 type Subscription struct {
 	client     *Client
 	key        cacheKey
@@ -66,7 +66,10 @@ type Subscription struct {
 	// wasAwaited reports that a writer has waited for the subscription, and may still.
 	wasAwaited              bool
 	isRegistering, isClosed bool
+	// closeSequence is that of the cancellation. It precedes the requests of the next subscription to the key.
+	closeSequence uint64
 	extensionState
+	proxyState
 }
 
 // Subscribe starts a subscription to the header at key, which takes effect with Confirm.
@@ -74,7 +77,7 @@ type Subscription struct {
 func (c *Client) Subscribe(group uint64, key []byte, subscriber Subscriber) *Subscription {
 	s := &Subscription{
 		client: c, key: cacheKey{group, string(key)}, subscriber: subscriber, startTime: clock.Now(),
-		requestSlot: clock.NewCallMutex(), registrationSlot: clock.NewCallMutex(),
+		requestSlot: clock.NewCallMutex(), registrationSlot: clock.NewCallMutex(), needsEveryChange: c.isUpstream(),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -166,10 +169,8 @@ func (s *Subscription) Close() {
 		}
 	}
 	s.client.subscriptions.remove(s)
-	// Any other subscription is left to expire, like a read lease.
-	if s.wasAwaited || s.isRegistered() {
-		s.client.cancelSubscription(s.key, s.client.sequence.Add(1))
-	}
+	s.closeSequence = s.client.sequence.Add(1)
+	s.cancelAtGrantor(s.closeSequence)
 }
 
 // observeVersion needs the mutex.
@@ -190,7 +191,8 @@ func (s *Subscription) setExpiry(expiry clock.Instant) {
 	s.expiry = expiry
 	clock.ResetTimer(&s.expiryTimer, remaining, s.expire)
 	// The registered subscriptions of a client are due at the same time, and so share their requests.
-	s.scheduleRenewal(min(remaining/2, wire.SubscriptionRenewalInterval-time.Since(s.client.startTime)%wire.SubscriptionRenewalInterval))
+	interval := s.getRenewalInterval()
+	s.scheduleRenewal(min(remaining/2, interval-time.Since(s.client.startTime)%interval))
 }
 
 // scheduleRenewal needs the mutex.

@@ -33,7 +33,7 @@ func (c *Client) queueRenewal(s *Subscription) {
 	}
 }
 
-// renewDueSubscriptions sends one request to each range. None waits for another, because a range can be unavailable.
+// renewDueSubscriptions sends one request to the lease proxy and to each range. None waits for another, because a range can be unavailable.
 func (c *Client) renewDueSubscriptions() {
 	clock.Sleep(c.lifetime, renewalBatchDelay)
 	t := &c.subscriptions
@@ -42,6 +42,10 @@ func (c *Client) renewDueSubscriptions() {
 	t.due = nil
 	t.mutex.Unlock()
 	slices.SortFunc(due, func(a, b *Subscription) int { return cmp.Compare(a.key.group, b.key.group) })
+	proxied, due := splitByGrantor(due)
+	for batch := range slices.Chunk(proxied, wire.MaxProxiedReadCount) {
+		c.startBackground(func() { c.renewBatch(batch) })
+	}
 	for len(due) > 0 {
 		count := 1
 		if route, err := c.findRoute(c.lifetime, due[0].key.group); err == nil {
@@ -77,11 +81,12 @@ func (s *Subscription) renewNow(ctx context.Context) error {
 	return s.client.sendSubscriptions(ctx, []*Subscription{s})
 }
 
-// sendSubscriptions renews the open ones of subscriptions, which are in one range and sorted by group. The caller holds their slots.
+// sendSubscriptions renews the open ones of subscriptions, which are sorted by group. The caller holds their slots.
+// It fails unless those that need the leader are in one range.
 func (c *Client) sendSubscriptions(ctx context.Context, subscriptions []*Subscription) error {
 	var reads []*wire.Read
 	var sent []*Subscription
-	for _, s := range subscriptions {
+	for _, s := range c.renewAtProxy(ctx, subscriptions) {
 		if request := s.buildRequest(); request != nil {
 			reads, sent = append(reads, newSubscribeRead(s.key, request)), append(sent, s)
 		}
@@ -120,6 +125,9 @@ func (c *Client) executeSubscribes(ctx context.Context, reads []*wire.Read) ([]*
 	if err == nil && len(response.ReadResults) != len(reads) {
 		return nil, 0, fmt.Errorf("%w: the response has %d results, expected %d", ErrUnavailable, len(response.ReadResults), len(reads))
 	}
+	for _, result := range response.GetReadResults() {
+		result.LastCommand = response.LastCommand
+	}
 	return response.GetReadResults(), time.Since(attemptTime), err
 }
 
@@ -130,19 +138,31 @@ func (s *Subscription) buildRequest() *wire.Subscribe {
 	if s.isClosed {
 		return nil
 	}
-	request := &wire.Subscribe{
-		Sequence:              s.client.sequence.Add(1),
-		AcknowledgedTimestamp: s.acknowledged.Timestamp,
-		AcknowledgedLength:    s.acknowledged.Length,
-		IsGrowthOnly:          !s.needsEveryChange,
-		RegistrationKey:       s.findRegistrationKey(),
-	}
+	request := s.beginRequest()
+	request.RegistrationKey, request.WasProxied = s.findRegistrationKey(), s.wasProxied
 	if s.sentMargin = 0; request.RegistrationKey != nil {
 		total := addMargin(s.extension, s.margin)
 		request.ExtensionNanoseconds, s.sentMargin = int64(total), total-s.extension
 	}
-	s.mayBeGrowthOnly = s.mayBeGrowthOnly || request.IsGrowthOnly
 	return request
+}
+
+// beginRequest returns the part of a request that is the same for every grantor. It needs the mutex.
+func (s *Subscription) beginRequest() *wire.Subscribe {
+	s.mayBeGrowthOnly = s.mayBeGrowthOnly || !s.needsEveryChange
+	return &wire.Subscribe{
+		Sequence:              s.client.sequence.Add(1),
+		AcknowledgedTimestamp: s.acknowledged.Timestamp,
+		AcknowledgedLength:    s.acknowledged.Length,
+		IsGrowthOnly:          !s.needsEveryChange,
+	}
+}
+
+// observeResult also covers a change whose notification was lost, or whose writer did not wait. It needs the mutex.
+func (s *Subscription) observeResult(result *wire.ReadResult) {
+	if s.observeVersion(result.Value.GetHeaderVersion()); s.latest.IsAfter(s.acknowledged) {
+		s.startRefresh()
+	}
 }
 
 func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadResult, sendTime clock.Instant, attemptDuration time.Duration) {
@@ -159,7 +179,7 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 	}
 	extensionNanoseconds := request.ExtensionNanoseconds - int64(s.sentMargin)
 	isExtended := isRegisteredGrant && extensionNanoseconds > 0
-	endsExtension := s.observeRenewal(attemptDuration, isExtended)
+	endsExtension := !s.client.isUpstream() && s.observeRenewal(attemptDuration, isExtended)
 	if endsExtension {
 		result.LeaseNanoseconds -= extensionNanoseconds
 	}
@@ -168,20 +188,21 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 		if isExtended {
 			expiry = s.limitToRetention(request.RegistrationKey, sendTime, expiry)
 		}
-		if !s.isLeased && !endsExtension && expiry.Before(s.expiry) {
+		if s.proxyNodeID != 0 {
+			s.cancelAtGrantor(request.Sequence)
+			s.proxyNodeID = 0
+		} else if !s.isLeased && !endsExtension && expiry.Before(s.expiry) {
 			expiry = s.expiry
 		}
 		s.isLeased, s.mayBeGrowthOnly = false, request.IsGrowthOnly
 		s.setExpiry(expiry)
 	}
-	// This also covers a change whose notification was lost, or whose writer did not wait.
-	if s.observeVersion(result.Value.GetHeaderVersion()); s.latest.IsAfter(s.acknowledged) {
-		s.startRefresh()
-	}
+	s.observeResult(result)
+	s.isHot, s.lastCommand = result.IsHot, result.LastCommand
 	if result.LacksRegistration {
 		s.subscriber.ForgetRegistration()
 	}
-	needsKey := !s.isRegistered() && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay)
+	needsKey := !s.isRegistered() && (!isGranted || s.client.isUpstream() || sendTime.Sub(s.startTime) >= registrationDelay)
 	if !s.isRegistering && (needsKey || s.needsRegistration()) {
 		s.isRegistering = true
 		s.client.startBackground(s.registerAndRenew)

@@ -39,11 +39,14 @@ func (t *subscriptionTable) find(group uint64, key []byte) *Subscription {
 }
 
 // deliverChanges starts to act on the changes that other clients are waiting with.
-func (c *Client) deliverChanges(changes []*wire.Change) {
+func (c *Client) deliverChanges(nodeID uint64, changes []*wire.Change) {
 	for _, change := range changes {
-		sequence := c.sequence.Add(1)
+		sequence, proxyNodeID := c.sequence.Add(1), uint64(0)
+		if change.IsProxied {
+			proxyNodeID = nodeID
+		}
 		if s := c.subscriptions.find(change.Group, change.Key); s == nil || !s.deliverChange(change) {
-			c.cancelSubscription(cacheKey{change.Group, string(change.Key)}, sequence)
+			c.cancelSubscription(cacheKey{change.Group, string(change.Key)}, sequence, proxyNodeID)
 		}
 	}
 }
@@ -58,11 +61,16 @@ func (s *Subscription) deliverChange(change *wire.Change) bool {
 	return !s.isClosed
 }
 
-// cancelSubscription tells the leader that a subscription to key has been closed. After a failure, it expires.
+// cancelSubscription ends a subscription to key at the proxy proxyNodeID, or at the leader if that is 0. After a failure, it expires.
 // sequence must have been drawn before the next subscription to key could start.
-func (c *Client) cancelSubscription(key cacheKey, sequence uint64) {
+func (c *Client) cancelSubscription(key cacheKey, sequence, proxyNodeID uint64) {
 	c.startBackground(func() {
-		_, _, _ = c.executeSubscribes(c.lifetime, []*wire.Read{newSubscribeRead(key, &wire.Subscribe{Sequence: sequence, IsCanceled: true})})
+		reads := []*wire.Read{newSubscribeRead(key, &wire.Subscribe{Sequence: sequence, IsCanceled: true})}
+		if proxyNodeID != 0 {
+			_, _ = c.callProxy(c.lifetime, proxyNodeID, reads, 0)
+		} else {
+			_, _, _ = c.executeSubscribes(c.lifetime, reads)
+		}
 	})
 }
 

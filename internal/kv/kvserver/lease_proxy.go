@@ -1,6 +1,7 @@
 package kvserver
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,11 @@ func validateProxyHop(request *wire.ReadRequest) error {
 	}
 	for index, read := range request.Reads {
 		isPrefix := !isToProxy && read.GetKeyHashScan() != nil && read.GetKeyHashScan().KeyLimit == 0
-		if read.Selection != nil && !isPrefix || !isLeasable(read.Group) || len(read.Key) > maxLeasedKeyLength {
+		isSubscription := isToProxy && read.GetSubscribe() != nil
+		if isSubscription != (request.Reads[0].GetSubscribe() != nil) {
+			return fmt.Errorf("read %d: only a request to a lease proxy can have subscriptions, and then no other reads", index)
+		}
+		if read.Selection != nil && !isPrefix && !isSubscription || !isLeasable(read.Group) || len(read.Key) > maxLeasedKeyLength {
 			return fmt.Errorf("read %d: a lease proxy serves only single keys of metadata groups, with at most %d bytes", index, maxLeasedKeyLength)
 		}
 	}
@@ -56,9 +61,18 @@ func (s *Store) serveAsProxy(ctx context.Context, request *wire.ReadRequest, res
 // labelHotKeys tells the sender of request which of its keys to read through a proxy from now on.
 func (s *Store) labelHotKeys(request *wire.ReadRequest, results []*wire.ReadResult) {
 	for index, read := range request.Reads {
-		if results[index].LeaseNanoseconds > 0 && (read.Selection == nil || read.GetExtentScan() != nil) {
+		if read.GetSubscribe() != nil {
+			results[index].IsHot = s.leases.CountSubscribers(readlease.Key{Group: read.Group, Key: string(read.Key)}) >= s.hotHolderCount
+		} else if results[index].LeaseNanoseconds > 0 && (read.Selection == nil || read.GetExtentScan() != nil) {
 			results[index].IsHot = s.leases.CountHolders(readlease.Key{Group: read.Group, Key: string(read.Key)}) >= s.hotHolderCount
 		}
+	}
+}
+
+// adoptProxyRegistration takes a marked key. If that is the registration of a failed proxy, a later sweep removes it.
+func (r *rangeServer) adoptProxyRegistration(group uint64, key []byte, value *wire.Value) {
+	if value != nil && isLeasable(group) && bytes.HasPrefix(key, wire.SubscriberPrefix()) {
+		r.registry.AdoptRegistration(readlease.Registration{ClientID: uint64(value.GetField(wire.SubscriberFieldClientID)), Group: group, Key: string(key)})
 	}
 }
 

@@ -58,6 +58,7 @@ func (r *rangeServer) scanMarks(ctx context.Context, visit func(*wire.Row) bool)
 		hasMark = true
 		group, key := engine.DecodeKey(engineKey)
 		value := reader.Get(group, key)
+		r.adoptProxyRegistration(group, key, value)
 		if isStopped = ctx.Err() != nil || value.GetIsMarked() && !visit(&wire.Row{Group: group, Key: slices.Clone(key), Value: value}); isStopped {
 			break
 		}

@@ -11,13 +11,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const (
-	// leadershipCheckInterval is how soon a wait for subscribers notices that they now answer to another leader.
-	leadershipCheckInterval = 50 * time.Millisecond
-	// readerAcknowledgementTimeout is how long a read-only credential can renew a subscription for which a writer waits.
-	// It includes the extension, and is at least wire.MaxSubscriptionExtension.
-	readerAcknowledgementTimeout = 5 * time.Second
-)
+// leadershipCheckInterval is how soon a wait for subscribers notices that they now answer to another leader.
+const leadershipCheckInterval = 50 * time.Millisecond
 
 // observeTenure returns the current tenure, which is zero if the replica does not lead, and the grants of the earlier ones.
 func (r *rangeServer) observeTenure() (tenure readlease.Tenure, inherited readlease.Inheritance) {
@@ -91,7 +86,7 @@ func (r *rangeServer) publishChanges(ctx context.Context, transaction *wire.Tran
 }
 
 func (r *rangeServer) waitForSubscribers(ctx context.Context, writerID uint64, change *wire.Change) error {
-	defer r.store.leases.TrackChange(change, readerAcknowledgementTimeout)()
+	defer r.store.leases.TrackChange(change, readlease.ReaderAcknowledgementTimeout)()
 	for {
 		err := r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
 			// Subscribers would ignore every real change up to this version.

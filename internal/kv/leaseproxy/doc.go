@@ -8,11 +8,14 @@
 //  2. The proxy acknowledges a recall only after its clients have, or their leases have ended.
 //
 // A failed client or proxy therefore delays a writer by one lease, as a direct holder does.
-// The proxy stores nothing, and a client that gets no answer asks the leader.
+// A client that gets no answer asks the leader.
 //
 // The proxy has one request in flight to each range, which renews all active keys of that
 // range. A key that is being written gets no lease. The reads of such a key share the
 // first request that is sent after their arrival, and so remain linearizable.
 //
-// Lock order: Proxy.mutex, then the mutexes of readlease.Table.
+// Subscriptions follow the same rules (subscription.go). The proxy registers in place of its
+// clients, and acknowledges a change once they all have.
+//
+// Lock order: Proxy.mutex, then that of a kvclient.Subscription or those of readlease.Table.
 package leaseproxy

@@ -22,8 +22,10 @@ import (
 // These flags repeat the measurements of journal/design/lease-proxies.md.
 var (
 	clientCount       = flag.Int("clients", 60, "number of clients in the load tests")
-	nodeCount         = flag.Int("nodes", 4, "number of nodes in the load tests")
+	nodeCount         = flag.Int("nodes", 8, "number of nodes in the load tests")
 	subdirectoryCount = flag.Int("subdirectories", 0, "number of directories in which the paths of the load tests end")
+	openFileCount     = flag.Int("open-files", 2, "number of files that each client of the load tests has open")
+	warmUp            = flag.Duration("warm-up", 2*time.Second, "virtual time under load before the load tests measure")
 	hotHolderCount    = flag.Int("hot-holders", 8, "kvserver.Config.HotHolderCount in the load tests")
 )
 
@@ -92,7 +94,7 @@ func TestPathResolutionSpreadsOverNodes(t *testing.T) {
 			client := f.StartClient()
 			workers.Go(func() { f.resolveRepeatedly(ctx, f.openFileSystem(client), names) })
 		}
-		time.Sleep(2 * time.Second)
+		time.Sleep(*warmUp)
 		require.Less(t, f.measureBusiestNode(), 3.0)
 	})
 }

@@ -34,9 +34,10 @@ type Proxy struct {
 
 	requestCount, fetchCount, omittedCount atomic.Uint64
 
-	mutex   sync.Mutex
-	entries map[readlease.Key]*entry
-	ranges  map[rangeBounds]*rangeQueue
+	mutex         sync.Mutex
+	entries       map[readlease.Key]*entry
+	ranges        map[rangeBounds]*rangeQueue
+	subscriptions map[readlease.Key]*sharedSubscription
 }
 
 // entry exists from before a fetch is sent. A recall removes it from Proxy.entries, so the result of a fetch that the recall has overtaken is never granted.
@@ -66,7 +67,10 @@ func (e *entry) isIdle(now time.Duration) bool { return e == nil || now-e.useTim
 
 // New returns a proxy that enters its grants in table, whose times are the times of source. It uses the connections of router.
 func New(source clock.Clock, table *readlease.Table, router *kvclient.Client) *Proxy {
-	p := &Proxy{clock: source, table: table, entries: map[readlease.Key]*entry{}, ranges: map[rangeBounds]*rangeQueue{}}
+	p := &Proxy{
+		clock: source, table: table,
+		entries: map[readlease.Key]*entry{}, ranges: map[rangeBounds]*rangeQueue{}, subscriptions: map[readlease.Key]*sharedSubscription{},
+	}
 	p.upstream = kvclient.NewUpstream(router, p.forwardRecall)
 	return p
 }
@@ -106,6 +110,7 @@ func (p *Proxy) DropIdle() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.clock.ReadMonotonic()
+	p.closeIdleSubscriptions(now)
 	for key, e := range p.entries {
 		maps.DeleteFunc(e.dependentExpiries, func(_ readlease.Key, expiry time.Duration) bool { return expiry <= now })
 		isKept := len(e.dependentExpiries) > 0 || e.getCoveredDuration(now) > 0 && len(p.entries) < maxEntryCount*3/4

@@ -25,6 +25,9 @@ type groupRead struct {
 // ServeReads answers a request with wire.ReadRequest_TO_PROXY.
 func (p *Proxy) ServeReads(ctx context.Context, request *wire.ReadRequest) ([]*wire.ReadResult, error) {
 	p.requestCount.Add(1)
+	if len(request.Reads) > 0 && request.Reads[0].GetSubscribe() != nil {
+		return p.serveSubscriptions(request), nil
+	}
 	results := wire.NewOmittedResults(len(request.Reads))
 	groups, err := p.splitRequest(ctx, request, results)
 	if err != nil {

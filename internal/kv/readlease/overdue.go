@@ -7,6 +7,10 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
+// ReaderAcknowledgementTimeout is how long a read-only credential can renew a subscription for which a writer waits.
+// It includes the extension, and is at least wire.MaxSubscriptionExtension.
+const ReaderAcknowledgementTimeout = 5 * time.Second
+
 // TrackChange records that a writer waits for the subscribers of change, until it calls endWait.
 // The change is overdue after timeout.
 func (t *Table) TrackChange(change *wire.Change, timeout time.Duration) (endWait func()) {

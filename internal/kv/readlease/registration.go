@@ -130,6 +130,15 @@ func (r *Registry) TrackRegistration(registration Registration, expiry time.Dura
 	r.extendRegistration(registration, expiry)
 }
 
+// AdoptRegistration makes a registration that the registry does not know a candidate for removal, once every inherited grant has ended.
+func (r *Registry) AdoptRegistration(registration Registration) {
+	now := r.lockAndObserveTerm()
+	defer r.mutex.Unlock()
+	if r.registrations[registrationID{registration.ClientID, registration.Group}] == nil {
+		r.extendRegistration(registration, now+wire.SubscriptionDuration+wire.MaxSubscriptionExtension)
+	}
+}
+
 func (r *Registry) extendRegistration(registration Registration, expiry time.Duration) *registrationState {
 	id := registrationID{registration.ClientID, registration.Group}
 	if r.registrations[id] == nil {

@@ -24,6 +24,7 @@ type subscriber struct {
 	// isNotified reports that a change has been queued since the client's last request.
 	isNotified   bool
 	isGrowthOnly bool
+	wasProxied   bool
 	// updated, if not nil, is closed by the client's next request.
 	updated chan struct{}
 }
@@ -33,7 +34,7 @@ func (s *subscriber) isBehind(version wire.HeaderVersion, now time.Duration) boo
 }
 
 func getChangedKey(change *wire.Change) Key {
-	return Key{Group: change.Group, Key: string(change.Key)}
+	return Key{Group: change.Group, Key: string(change.Key), IsProxied: change.IsProxied}
 }
 
 func getAcknowledgedVersion(request *wire.Subscribe) wire.HeaderVersion {
@@ -75,6 +76,7 @@ func (t *Table) Subscribe(clientID uint64, key Key, request *wire.Subscribe, ten
 		expiry:       max(entry.expiry, t.clock.ReadMonotonic()+duration),
 		acknowledged: getAcknowledgedVersion(request),
 		isGrowthOnly: request.IsGrowthOnly,
+		wasProxied:   request.WasProxied,
 	}
 	if request.IsCanceled {
 		entry.expiry = 0
@@ -93,6 +95,13 @@ func (t *Table) InheritSubscriber(clientID uint64, key Key, tenure Tenure, expir
 	entry.expiry = max(entry.expiry, expiry)
 }
 
+// CountSubscribers is CountHolders for subscriptions.
+func (t *Table) CountSubscribers(key Key) int {
+	s := t.lockShard(key)
+	defer s.mutex.Unlock()
+	return len(s.subscribers[key])
+}
+
 // HasSubscribers reports whether a client other than writerID subscribes to key.
 func (t *Table) HasSubscribers(writerID uint64, key Key) bool {
 	s := t.lockShard(key)
@@ -108,12 +117,16 @@ func (t *Table) HasSubscribers(writerID uint64, key Key) bool {
 // Publish notifies the subscribers other than writerID that have yet to acknowledge
 // change, which has been applied, and returns their client IDs.
 func (t *Table) Publish(writerID uint64, change *wire.Change) (clientIDs []uint64) {
+	return t.notifySubscribers(writerID, change, false)
+}
+
+func (t *Table) notifySubscribers(writerID uint64, change *wire.Change, selectsFormerlyProxied bool) (clientIDs []uint64) {
 	key := getChangedKey(change)
 	s := t.lockShard(key)
 	defer s.mutex.Unlock()
 	now := t.clock.ReadMonotonic()
 	for clientID, entry := range s.subscribers[key] {
-		if clientID != writerID && entry.isBehind(change.GetVersion(), now) {
+		if clientID != writerID && entry.isBehind(change.GetVersion(), now) && (entry.wasProxied || !selectsFormerlyProxied) {
 			t.notifySubscriber(clientID, entry, change)
 			clientIDs = append(clientIDs, clientID)
 		}
@@ -134,7 +147,10 @@ func (t *Table) WaitForSubscribers(ctx context.Context, writerID uint64, change 
 	for clientIDs := t.Publish(writerID, change); len(clientIDs) > 0; {
 		updated, remaining := t.watchSubscriber(clientIDs[0], change)
 		if updated == nil {
-			clientIDs = clientIDs[1:]
+			// A proxy stops waiting for a client that has subscribed here since the start of this call.
+			if clientIDs = clientIDs[1:]; len(clientIDs) == 0 {
+				clientIDs = t.notifySubscribers(writerID, change, true)
+			}
 			continue
 		}
 		select {

@@ -1276,8 +1276,10 @@ type Subscribe struct {
 	RegistrationKey []byte `protobuf:"bytes,7,opt,name=registration_key,json=registrationKey,proto3" json:"registration_key,omitempty"`
 	// extension_nanoseconds is added to a registered grant. SubscriberFieldExtension of that key must be at least as high.
 	ExtensionNanoseconds int64 `protobuf:"varint,8,opt,name=extension_nanoseconds,json=extensionNanoseconds,proto3" json:"extension_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// was_proxied reports that a writer may have been waiting for the client through a lease proxy.
+	WasProxied    bool `protobuf:"varint,9,opt,name=was_proxied,json=wasProxied,proto3" json:"was_proxied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1359,13 +1361,22 @@ func (x *Subscribe) GetExtensionNanoseconds() int64 {
 	return 0
 }
 
+func (x *Subscribe) GetWasProxied() bool {
+	if x != nil {
+		return x.WasProxied
+	}
+	return false
+}
+
 // Change is a version of a header that a committed transaction has written and returned.
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Timestamp     int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Length        int64                  `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Timestamp int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Length    int64                  `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	// is_proxied is set if a node publishes the change as a lease proxy.
+	IsProxied     bool `protobuf:"varint,5,opt,name=is_proxied,json=isProxied,proto3" json:"is_proxied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1437,13 @@ func (x *Change) GetLength() int64 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *Change) GetIsProxied() bool {
+	if x != nil {
+		return x.IsProxied
+	}
+	return false
 }
 
 // KeyHashScan asks for a lease on all keys that extend Read.key, which has one
@@ -2754,7 +2772,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"header_key\x18\x03 \x01(\fR\theaderKey\x12*\n" +
-	"\x11max_window_length\x18\x04 \x01(\x03R\x0fmaxWindowLength\"\xbc\x02\n" +
+	"\x11max_window_length\x18\x04 \x01(\x03R\x0fmaxWindowLength\"\xdd\x02\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\x16acknowledged_timestamp\x18\x02 \x01(\x03R\x15acknowledgedTimestamp\x12/\n" +
@@ -2763,12 +2781,16 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\vis_canceled\x18\x06 \x01(\bR\n" +
 	"isCanceled\x12)\n" +
 	"\x10registration_key\x18\a \x01(\fR\x0fregistrationKey\x123\n" +
-	"\x15extension_nanoseconds\x18\b \x01(\x03R\x14extensionNanosecondsJ\x04\b\x05\x10\x06\"f\n" +
+	"\x15extension_nanoseconds\x18\b \x01(\x03R\x14extensionNanoseconds\x12\x1f\n" +
+	"\vwas_proxied\x18\t \x01(\bR\n" +
+	"wasProxiedJ\x04\b\x05\x10\x06\"\x85\x01\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x03R\x06length\"*\n" +
+	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x1d\n" +
+	"\n" +
+	"is_proxied\x18\x05 \x01(\bR\tisProxied\"*\n" +
 	"\vKeyHashScan\x12\x1b\n" +
 	"\tkey_limit\x18\x01 \x01(\rR\bkeyLimit\"_\n" +
 	"\x04Scan\x12\x17\n" +

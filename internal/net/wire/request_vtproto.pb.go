@@ -443,6 +443,7 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r.IsGrowthOnly = m.IsGrowthOnly
 	r.IsCanceled = m.IsCanceled
 	r.ExtensionNanoseconds = m.ExtensionNanoseconds
+	r.WasProxied = m.WasProxied
 	if rhs := m.RegistrationKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -467,6 +468,7 @@ func (m *Change) CloneVT() *Change {
 	r.Group = m.Group
 	r.Timestamp = m.Timestamp
 	r.Length = m.Length
+	r.IsProxied = m.IsProxied
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1978,6 +1980,16 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasProxied {
+		i--
+		if m.WasProxied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ExtensionNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtensionNanoseconds))
 		i--
@@ -2057,6 +2069,16 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsProxied {
+		i--
+		if m.IsProxied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Length != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Length))
@@ -3719,6 +3741,9 @@ func (m *Subscribe) SizeVT() (n int) {
 	if m.ExtensionNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtensionNanoseconds))
 	}
+	if m.WasProxied {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3741,6 +3766,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.Length != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Length))
+	}
+	if m.IsProxied {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6672,6 +6700,26 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasProxied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasProxied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6805,6 +6853,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProxied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProxied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

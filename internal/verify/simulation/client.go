@@ -46,6 +46,7 @@ var workloadKinds = []workloadKind{
 	{"locks", newLockWorkload},
 	{"unlinked-files", newUnlinkedFileWorkload},
 	{"streams", newStreamWorkload},
+	{"subscriptions", newSubscriptionWorkload},
 }
 
 // client is one process that uses the filesystem.
