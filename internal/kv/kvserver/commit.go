@@ -11,7 +11,9 @@ import (
 )
 
 // commitTransaction decides a transaction whose anchor is in this range.
-func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.Transaction) (*wire.Outcome, error) {
+func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.Transaction) (_ *wire.Outcome, err error) {
+	r.maintenance.requests.beginRequest(transaction.Id)
+	defer func() { r.maintenance.requests.endRequest(transaction.Id, err == nil) }()
 	if err := r.reservations.waitForReservations(ctx, transaction); err != nil {
 		return nil, err
 	}

@@ -39,8 +39,9 @@ type maintenanceState struct {
 	lastGroup  uint64
 	boundsTime time.Time
 
-	// retainedSizes has its own mutex.
+	// These have their own mutexes.
 	retainedSizes retainedSizeCache
+	requests      runningRequests
 
 	mutex sync.Mutex
 	// resolvedAttempts are the commit records that the next sweep deletes.
@@ -180,8 +181,9 @@ func (r *rangeServer) planCollection(descriptor *wire.RangeDescriptor, mayExpire
 		return nil
 	}
 	state := r.GetState().CloneVT()
+	floor := r.maintenance.requests.limitFloor(state.Floor, candidate.timestamp)
 	return func(ctx context.Context) (err error) {
-		for collect := (&wire.CollectCommand{Floor: candidate.timestamp}); ; {
+		for collect := (&wire.CollectCommand{Floor: floor}); ; {
 			if collect.ResumeKey, err = skipSnapshotVersions(r.store.engine, descriptor, state, collect.ResumeKey); err != nil {
 				return err
 			}

@@ -1,0 +1,44 @@
+package kvserver_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// The long timeout stands for one that restarts while the request's queue advances.
+func TestRequestDoesNotExpireWhileItsCoordinatorRepeatsIt(t *testing.T) {
+	config := testcluster.Config{ConfigureClient: func(config *kvclient.Config) { config.Timeout = 10 * time.Minute }}
+	runCluster(t, config, 2, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.TransferLeadership(getGroup(0), 0)
+		cluster.TransferLeadership(getGroup(1), 1)
+		client := cluster.StartClient()
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+			return source == cluster.GetNodeName(0) && method == kvclient.MethodExecute
+		}})
+		var commits sync.WaitGroup
+		commits.Go(func() {
+			_, err := commit(t.Context(), client.KV, newAddition(0, 1), newAddition(1, 1))
+			assert.NoError(t, err)
+		})
+		for range 10 {
+			time.Sleep(wire.OutcomeRetention / 3)
+			requireCommit(t, client.KV, newAddition(0, 0)) // The floor of an idle range does not rise.
+		}
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{})
+		commits.Wait()
+		require.EqualValues(t, 1, readCounter(t, client.KV, 1))
+		time.Sleep(3 * wire.OutcomeRetention)
+		require.Zero(t, countRows(t, cluster, engine.TableRecord, 1))
+	})
+}
