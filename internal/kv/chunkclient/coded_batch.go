@@ -2,7 +2,6 @@ package chunkclient
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -36,7 +35,7 @@ func (b *fragmentBatch) takeFragment(index int) *buffer.Buffer {
 
 func (c *Client) lacksDataFragment(descriptor *wire.RangeDescriptor, guess *wire.PayloadReference) bool {
 	return guess.Code != nil && slices.ContainsFunc(descriptor.Replicas, func(member *wire.ReplicaDescriptor) bool {
-		return guess.GetFragmentIndex(member.Slot) < guess.GetRequiredCount() && !c.isResponsive(member)
+		return guess.GetFragmentIndex(member.Slot) < guess.GetRequiredCount() && !c.isReadable(descriptor.FirstGroup, member)
 	})
 }
 
@@ -77,7 +76,7 @@ func (c *Client) readFragmentInBatch(ctx context.Context, request *wire.RangeReq
 	if parts := response.GetPayloadSlices(); len(parts) == 1 && parts[0].Offset == uint32(index)*read.Length {
 		if reference := parts[0].Reference; reference.Validate() == nil && reference.Length == guess.Length && reference.Code.HasShape(guess.Code) {
 			members := slices.DeleteFunc(slices.Clone(c.router.Routes.Find(request.Group).GetRange().GetReplicas()), func(member *wire.ReplicaDescriptor) bool { return !c.isResponsive(member) })
-			rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+			c.sortByReadDelay(members)
 			batch.fragments, _ = payloadclient.RestoreFragments(ctx, c.router.RPC, reference, c.listSources(members, reference), batch.indexMask)
 		}
 	}

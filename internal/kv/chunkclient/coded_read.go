@@ -5,14 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -63,7 +64,7 @@ func (c *Client) readCodedBytes(ctx context.Context, group uint64, prefix []byte
 			}
 		}
 		for _, member := range route.Range.Replicas {
-			if member.Role != wire.ReplicaDescriptor_LEARNER && guess.GetFragmentIndex(member.Slot) == interval.Index && c.isResponsive(member) {
+			if member.Role != wire.ReplicaDescriptor_LEARNER && guess.GetFragmentIndex(member.Slot) == interval.Index && c.isReadable(group, member) {
 				return c.readFromOwner(ctx, request, member.NodeId)
 			}
 		}
@@ -80,16 +81,10 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 	attemptContext, cancel := context.WithCancel(ctx)
 	startTime := time.Now()
 	timer := time.AfterFunc(earlyDecodeDelay, func() {
-		addsLoad := c.router.RPC.HasSlowLink() || c.isQueuedAt(ctx, nodeID) || c.isQueuedEverywhere(c.router.Routes.Find(request.Group).GetRange(), nodeID)
-		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod && !addsLoad {
-			debt.Add(earlyDecodePeriod)
-		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) && c.waitUntilHedgeHelps(attemptContext, request.Group, nodeID, startTime) {
-			c.lateNodes.recordFault(nodeID)
-			c.router.MarkSlow(nodeID) // Requests for keys then avoid it too.
-		}
+		c.waitUntilDecodingHelps(attemptContext, request.Group, nodeID, startTime)
 		cancel()
 	})
-	response, data, err := c.router.SendAttempt(attemptContext, nodeID, request)
+	response, data, err := c.router.SendAttempt(rpc.WithoutSuspicion(attemptContext), nodeID, request)
 	timer.Stop()
 	cancel()
 	if len(data.Bytes()) == int(request.GetReadBytes().Length) {
@@ -103,6 +98,25 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 		nodeID = 0
 	}
 	return c.assembleBytes(ctx, request, response.GetPayloadSlices(), nodeID)
+}
+
+// waitUntilDecodingHelps returns when a read that began at startTime should give up its owner nodeID, or when ctx ends.
+func (c *Client) waitUntilDecodingHelps(ctx context.Context, group, nodeID uint64, startTime time.Time) {
+	addsLoad := c.router.RPC.HasSlowLink() || c.isWaitingFaster(ctx, group, nodeID, startTime) || c.isQueuedEverywhere(c.router.Routes.Find(group).GetRange(), nodeID)
+	if c.decodeDebt.Load() < earlyDecodeBurst*earlyDecodePeriod && !addsLoad {
+		c.decodeDebt.Add(earlyDecodePeriod)
+		return
+	}
+	for c.isReachable(nodeID) || c.isWaitingFaster(ctx, group, nodeID, startTime) {
+		if time.Since(startTime) >= maxFragmentWait && c.checkHedge(ctx, group, nodeID, startTime) {
+			c.lateNodes.recordFault(nodeID)
+			c.router.MarkSlow(nodeID) // Requests for keys then avoid it too.
+			return
+		}
+		if !clock.Sleep(ctx, detector.TickInterval) {
+			return
+		}
+	}
 }
 
 // assembleBytes answers request from fragments, at first without the node failedNodeID. It asks for parts if that is nil.
@@ -135,7 +149,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 		members := slices.DeleteFunc(slices.Concat(route.Range.Replicas, route.Range.FormerReplicas), func(member *wire.ReplicaDescriptor) bool {
 			return member.NodeId == failedNodeID || retry.GetAttemptCount() == 1 && !c.isResponsive(member)
 		})
-		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		c.sortByReadDelay(members)
 		data, err := payloadclient.JoinSlices(parts, func(part *wire.PayloadSlice) (*buffer.Buffer, error) { return c.restoreSlice(ctx, members, part) })
 		if length := request.GetReadBytes().Length; err == nil && len(data.Bytes()) != int(length) {
 			data.Release()

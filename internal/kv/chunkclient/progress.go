@@ -42,7 +42,16 @@ func (c *Client) withTransferTimeout(ctx context.Context, timeout time.Duration)
 func (c *Client) withReadTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	startTime := time.Now()
 	ctx, progress := rpc.WithProgress(ctx)
-	return clock.WithSlidingTimeout(ctx, c.kv.GetTimeout(), func() time.Time {
+	getDeadline := func() time.Time {
 		return getLaterTime(c.progress.GetLastEarlierEndTime(startTime), progress.GetLastTime()).Add(c.kv.GetTimeout())
-	})
+	}
+	return clock.WithSlidingTimeout(context.WithValue(ctx, readDeadlineKey{}, getDeadline), c.kv.GetTimeout(), getDeadline)
+}
+
+type readDeadlineKey struct{}
+
+// hasSpareTime reports whether the read of ctx, which began at startTime, has over half of its timeout left.
+func (c *Client) hasSpareTime(ctx context.Context, startTime time.Time) bool {
+	getDeadline, half := ctx.Value(readDeadlineKey{}).(func() time.Time), c.kv.GetTimeout()/2
+	return time.Since(startTime) < half || time.Until(getDeadline()) > half
 }

@@ -135,3 +135,35 @@ func TestQueuedReadEndsAfterFailures(t *testing.T) {
 		})
 	}
 }
+
+// No queue is reported, because the responses fit in the nodes' memory. The interruption stands for lost packets, and causes suspicions.
+func TestReadsOverSaturatedLinksAreNotDecoded(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		clients, hot := f.startHotReaders(6), f.payloads[0]
+		var ownerName string
+		for index := range f.voterCount {
+			f.Network.LimitOutboundBandwidth(f.GetNodeName(index), 1<<20)
+			if hot.reference.GetFragmentIndex(f.getSlot(index)) == 0 {
+				ownerName = f.GetNodeName(index)
+			}
+		}
+		fetchCount := f.countCalls(payloadclient.MethodFetch)
+		var reads sync.WaitGroup
+		for _, client := range clients {
+			reads.Go(func() {
+				data, err := client.Chunks.ReadBytes(t.Context(), hot.group, hot.prefix, 0, len(hot.data))
+				defer data.Release()
+				assert.NoError(t, err)
+				assert.True(t, bytes.Equal(hot.data, data.Bytes()))
+			})
+		}
+		time.Sleep(2 * time.Second)
+		for _, client := range clients {
+			f.Network.Block(ownerName, client.Name)
+		}
+		time.Sleep(1500 * time.Millisecond)
+		f.Network.Heal()
+		reads.Wait()
+		assert.Zero(t, fetchCount.Load())
+	})
+}

@@ -151,12 +151,16 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 
 // sendRequest takes the ownership of request. Unless it fails, the returned connection delivers one result to call.
 func (c *Client) sendRequest(address string, method Method, request outgoingFrame, call outstandingCall) (*clientConnection, error) {
-	peer, err := c.lockPeer(address, func(p *peer) bool { return p.failure == nil })
+	ignoresSuspicion := method.Class == ClassBulk && call.ctx.Value(ignoresSuspicionKey{}) != nil
+	call.isLongPoll, call.isTransfer, call.progress = method.IsLongPoll, method.IsTransfer || ignoresSuspicion, findProgress(call.ctx, method)
+	if call.progress != nil {
+		call.startTime = time.Now()
+	}
+	peer, err := c.lockPeer(address, func(p *peer) bool { return p.failure == nil || p.isSuspected && ignoresSuspicion })
 	if err != nil {
 		request.release()
 		return nil, wrapCallError(address, method, ErrNotSent, err)
 	}
-	call.isLongPoll, call.isTransfer, call.progress = method.IsLongPoll, method.IsTransfer, findProgress(call.ctx, method)
 	connection := peer.useSlotLocked(peer.selectSlotLocked(method, request.attachment != nil))
 	connection.calls[request.callID] = call
 	connection.writer.enqueue(request)

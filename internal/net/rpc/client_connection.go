@@ -42,8 +42,9 @@ type outstandingCall struct {
 	results                chan<- callResult
 	onResult               func(callResult)
 	isLongPoll, isTransfer bool
-	// progress may be nil.
-	progress *Progress
+	// progress may be nil, and startTime is then zero.
+	progress  *Progress
+	startTime time.Time
 	// hasProgressed is true once the call counts toward maxObservedCallCount.
 	hasProgressed bool
 	// queueAdvanceTime is zero unless progress is set and the server has reported that the call waits in its queue.
@@ -193,6 +194,7 @@ func (c *clientConnection) completeCall(callID uint64, result callResult) {
 	c.peer.mutex.Lock()
 	call, isOutstanding := c.calls[callID]
 	delete(c.calls, callID)
+	c.peer.recordCallEndLocked(call)
 	c.peer.mutex.Unlock()
 	switch {
 	case !isOutstanding:
@@ -227,6 +229,7 @@ func (c *clientConnection) cancelCall(callID uint64) bool {
 
 // removeCallLocked withdraws the request of an outstanding call, or queues its cancellation. The caller must flush c.writer.
 func (c *clientConnection) removeCallLocked(callID uint64) (wasSent bool) {
+	c.peer.recordCallEndLocked(c.calls[callID])
 	delete(c.calls, callID)
 	if wasSent = !c.writer.withdraw(callID); wasSent {
 		c.peer.useSlotLocked(c.slot).writer.enqueue(allocateFrame(frameHeader{kind: kindCancel, callID: callID}))

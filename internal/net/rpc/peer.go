@@ -45,6 +45,7 @@ type peer struct {
 	isRemoved bool
 	// usesControlClass is true once the peer has had a connection of ClassControl.
 	usesControlClass bool
+	lastRead         endedRead
 	livenessState
 	roundTripState
 	pathState

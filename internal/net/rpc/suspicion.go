@@ -30,6 +30,13 @@ func (c *Client) IsSuspected(address string) bool {
 	return peer.isSuspected
 }
 
+type ignoresSuspicionKey struct{}
+
+// WithoutSuspicion makes the bulk calls of the returned context treat a suspected peer as reachable. Their caller decides when to redirect them.
+func WithoutSuspicion(ctx context.Context) context.Context {
+	return context.WithValue(ctx, ignoresSuspicionKey{}, true)
+}
+
 // beginSuspicionLocked fails the calls that their callers can redirect. It keeps the connections and the transfers.
 func (p *peer) beginSuspicionLocked(cause error) {
 	p.client.logger.Warn("peer is unreachable", "address", p.address, "error", cause)
