@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -21,8 +20,6 @@ const (
 	idleScrubBytesPerSecond = 1 << 30
 	// minScrubCost charges a small payload for its disk access.
 	minScrubCost = 256 << 10
-	// maxScrubRunBytes bounds one read of adjacent payloads. A hard disk transfers that in the time of five seeks.
-	maxScrubRunBytes = 8 << 20
 	// A drive counts as busy for busyDriveDuration after another operation.
 	busyDriveDuration = 200 * time.Millisecond
 	// firstScrubDelay leaves a restarted node's disk to catch-up.
@@ -110,40 +107,13 @@ func (p *scrubPass) scrubSegments(ctx context.Context, segmentIDs []uint64) erro
 	})
 }
 
-// scrubExtents ignores the payloads that were freed meanwhile.
 func (p *scrubPass) scrubExtents(ctx context.Context, records []extentRecord) error {
-	var run []*wire.PayloadLocation
 	for _, record := range records {
-		location, err := readLocation(p.store.engine, record.id)
-		if err != nil {
+		if err := p.scrubExtent(ctx, record); err != nil {
 			return err
-		} else if location == nil {
-			continue
 		}
-		if len(run) > 0 && !canExtendRun(run, location) {
-			if err := p.scrubRun(ctx, run); err != nil {
-				return err
-			}
-			run = nil
-		}
-		run = append(run, location)
 	}
-	if len(run) == 0 {
-		return nil
-	}
-	return p.scrubRun(ctx, run)
-}
-
-// getRunExtent takes a run: one or more adjacent payloads of one segment, in order.
-func getRunExtent(run []*wire.PayloadLocation) extent {
-	last := getExtent(run[len(run)-1])
-	return extent{run[0].Offset, last.offset + last.length - run[0].Offset}
-}
-
-func canExtendRun(run []*wire.PayloadLocation, next *wire.PayloadLocation) bool {
-	current, added := getRunExtent(run), getExtent(next)
-	isAdjacent := next.SegmentId == run[0].SegmentId && added.offset == current.offset+current.length
-	return isAdjacent && added.length >= minScrubCost && current.length+added.length <= maxScrubRunBytes
+	return nil
 }
 
 // visitLocations passes the location records within bounds to visit, in batches, and holds no iterator meanwhile.
@@ -160,41 +130,23 @@ func (s *Store) visitLocations(bounds engine.Span, visit func([]*wire.PayloadLoc
 	}
 }
 
-// listUnverifiedPayloads reads run in one disk access. A payload in the result is corrupt, or was freed meanwhile.
-func (s *Store) listUnverifiedPayloads(run []*wire.PayloadLocation) []*wire.PayloadLocation {
-	// The pin keeps the segment from being removed.
-	if len(run) == 1 || !s.Pin(run[0].Reference) {
-		return run
-	}
-	defer s.Unpin(run[0].Reference)
-	bounds := getRunExtent(run)
-	data := buffer.Allocate(int(bounds.length))
-	defer data.Release()
-	if err := s.files.useFile(run[0].SegmentId, func(file *segmentFile) error {
-		_, err := file.ReadAt(data.Bytes(), bounds.offset)
+// scrubExtent ignores a payload that was freed meanwhile.
+func (p *scrubPass) scrubExtent(ctx context.Context, record extentRecord) error {
+	location, err := readLocation(p.store.engine, record.id)
+	if location == nil {
 		return err
-	}); err != nil {
-		return run
 	}
-	return slices.DeleteFunc(slices.Clone(run), func(location *wire.PayloadLocation) bool {
-		return verifyBlocks(location.Reference, 0, data.Bytes()[location.Offset-bounds.offset:][:location.Reference.Length]) == nil
-	})
-}
-
-func (p *scrubPass) scrubRun(ctx context.Context, run []*wire.PayloadLocation) error {
-	p.payloadCount += len(run)
-	readStartTime, length := time.Now(), getRunExtent(run).length
-	for _, location := range p.store.listUnverifiedPayloads(run) {
-		data, err := p.store.Read(ctx, location.Reference, 0, int(location.Reference.Length))
-		data.Release()
-		if errors.Is(err, ErrCorrupt) {
-			p.corruptCount++
-		} else if err != nil && !errors.Is(err, ErrNotFound) {
-			return err
-		}
+	p.payloadCount++
+	readStartTime := time.Now()
+	data, err := p.store.Read(ctx, location.Reference, 0, int(location.Reference.Length))
+	data.Release()
+	if errors.Is(err, ErrCorrupt) {
+		p.corruptCount++
+	} else if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
 	}
-	p.yieldDrive(ctx, length, time.Since(readStartTime))
-	p.verifiedBytes += length
+	p.yieldDrive(ctx, record.length, time.Since(readStartTime))
+	p.verifiedBytes += record.length
 	p.store.scrubProgress.Store(&wire.ScrubProgress{
 		RemainingBytes: max(p.totalBytes-p.verifiedBytes, 0), BytesPerSecond: float64(p.verifiedBytes) / max(time.Since(p.startTime), time.Millisecond).Seconds(),
 	})

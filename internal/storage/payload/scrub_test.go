@@ -7,7 +7,6 @@ import (
 	"path"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -141,36 +140,5 @@ func TestScrubReadsThePayloadsOfDiskFormat2(t *testing.T) {
 		result, err := f.scrubPayloads(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, scrubResult{payloadCount: scrubbedPayloadCount, corruptCount: 1}, result)
-	})
-}
-
-func TestScrubReadsAdjacentPayloadsTogether(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const payloadCount, runCount = 10, 2
-		f := &fixture{t: t}
-		f.openMemoryStore(vfs.NewCrashableMem(), 256<<20)
-		f.allocator.segmentBytes = 2 * maxScrubRunBytes
-		t.Cleanup(f.closeStore)
-		var payloads []testPayload
-		for index := range uint64(payloadCount) {
-			payloads = append(payloads, generatePayload(index, 1<<20-1))
-			f.holdPayload(payloads[index], "a")
-		}
-		var readCount atomic.Int64
-		countRead := errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileReadAt && path.Ext(operation.Path) == path.Ext(f.files.getPath(1)) {
-				readCount.Add(1)
-			}
-			return nil
-		})
-		f.diskHook.Store(&countRead)
-		for index, payloadIndex := range []int{3, 0, payloadCount - 1} {
-			f.corruptPayload(payloads[payloadIndex], 1<<20-2)
-			readCount.Store(0)
-			result, err := f.scrubPayloads(t.Context())
-			require.NoError(t, err)
-			require.Equal(t, scrubResult{payloadCount: payloadCount, corruptCount: index + 1}, result)
-			require.EqualValues(t, runCount+result.corruptCount, readCount.Load())
-		}
 	})
 }
