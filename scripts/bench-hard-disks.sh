@@ -89,11 +89,12 @@ read_random_blocks() {
 	done | awk '/copied/ { print $(NF - 3) * 1000; fflush() }'
 }
 
-repair_beside_readers() {
+# run_beside_readers COMMAND...
+run_beside_readers() {
 	touch "$root/reading"
 	for _ in 1 2 3 4; do read_random_blocks & done | sort -n |
 		awk '{ times[NR] = $1 } END { printf "reads: count=%d p50_milliseconds=%.0f p90_milliseconds=%.0f\n", NR, times[int(NR / 2)], times[int(NR * 0.9)] }' &
-	wait_for_repair
+	"$@"
 	rm "$root/reading"
 	wait
 }
@@ -116,7 +117,7 @@ measure_phase "3 readers" read_files 2 2 3 4
 kill_node 7
 measure_phase "repair" wait_for_repair
 kill_node 6
-measure_phase "repair beside 4 readers" repair_beside_readers
+measure_phase "repair beside 4 readers" run_beside_readers wait_for_repair
 measure_phase "handoff, 8 x 4 MiB" "$nereid" bench handoff "$directory"/mnt/* --workers 8 --file-size 128MiB --json
 measure_phase "handoff, 8 x 16 KiB" "$nereid" bench handoff "$directory"/mnt/* --workers 8 --file-size 32MiB --write-size 16KiB --json
 measure_phase "deletion" delete_files
@@ -124,5 +125,6 @@ measure_phase "deletion" delete_files
 # shellcheck disable=SC2086
 "$nereid" cluster start "$directory" $node_flags --node-flag=--scrub-interval=40s >/dev/null
 wait_for_status '.scrub.bytes_per_second > 0'
-measure_phase "scrub" wait_for_status '.scrub == null'
+measure_phase "scrub beside 4 readers" run_beside_readers sleep 4
+measure_phase "rest of the scrub" wait_for_status '.scrub == null'
 read_files 1 3 4
