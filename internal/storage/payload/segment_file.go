@@ -2,6 +2,7 @@ package payload
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,7 +26,8 @@ type segmentFile struct {
 
 	groupMutex sync.Mutex
 	// openGroup is the group that a new write joins, or nil.
-	openGroup *writeGroup
+	openGroup   *writeGroup
+	closedGroup atomic.Pointer[writeGroup]
 
 	// syncLock is held during a sync. After a failed sync it is never released.
 	syncLock         chan struct{}
@@ -44,6 +46,9 @@ type writeGroup struct {
 
 // writeDurably writes data and waits for a sync that starts afterwards.
 func (f *segmentFile) writeDurably(data []byte, offset int64) error {
+	if closed := f.closedGroup.Load(); closed != nil && os.Getenv("X_GROUP") != "" {
+		<-closed.synced
+	}
 	group := f.joinGroup()
 	_, err := f.WriteAt(data, offset)
 	if isLast := f.leaveGroup(group); isLast {
@@ -69,6 +74,7 @@ func (f *segmentFile) leaveGroup(group *writeGroup) (isLast bool) {
 	defer f.groupMutex.Unlock()
 	if f.openGroup == group {
 		f.openGroup = nil
+		f.closedGroup.Store(group)
 	}
 	group.activeCount--
 	return group.activeCount == 0
