@@ -1,7 +1,6 @@
 package credit
 
 import (
-	"os"
 	"slices"
 	"time"
 )
@@ -109,9 +108,6 @@ func (s *Scheduler) GrantCredits(now time.Time) (grantedIDs []ID) {
 func (s *Scheduler) getLimit(class Class, now time.Time) int64 {
 	isActive := func(queue *fairQueue) bool { return queue.grantedBytes > 0 || now.Sub(queue.activeTime) < TargetDelay }
 	if class == Background && (isActive(&s.queues[Foreground]) || isActive(&s.queues[Urgent])) {
-		if os.Getenv("X_SHARE") != "" {
-			return max(s.window.byteCount/backgroundDivisor, s.window.byteCount-s.queues[Foreground].grantedBytes-s.allowances.byteCount)
-		}
 		return s.window.byteCount / backgroundDivisor
 	}
 	return s.window.byteCount

@@ -2,7 +2,6 @@ package payload
 
 import (
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -26,8 +25,7 @@ type segmentFile struct {
 
 	groupMutex sync.Mutex
 	// openGroup is the group that a new write joins, or nil.
-	openGroup   *writeGroup
-	closedGroup atomic.Pointer[writeGroup]
+	openGroup *writeGroup
 
 	// syncLock is held during a sync. After a failed sync it is never released.
 	syncLock         chan struct{}
@@ -46,9 +44,6 @@ type writeGroup struct {
 
 // writeDurably writes data and waits for a sync that starts afterwards.
 func (f *segmentFile) writeDurably(data []byte, offset int64) error {
-	if closed := f.closedGroup.Load(); closed != nil && os.Getenv("X_GROUP") != "" {
-		<-closed.synced
-	}
 	group := f.joinGroup()
 	_, err := f.WriteAt(data, offset)
 	if isLast := f.leaveGroup(group); isLast {
@@ -74,7 +69,6 @@ func (f *segmentFile) leaveGroup(group *writeGroup) (isLast bool) {
 	defer f.groupMutex.Unlock()
 	if f.openGroup == group {
 		f.openGroup = nil
-		f.closedGroup.Store(group)
 	}
 	group.activeCount--
 	return group.activeCount == 0
