@@ -63,13 +63,13 @@ func newDaemonCommand(verb string, kind localcluster.Kind, description string, a
 			if err != nil {
 				return err
 			}
-			member, err := cluster.GetDaemon(kind, index)
+			daemon, err := cluster.GetDaemon(kind, index)
 			if err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(ctx, clusterCommandTimeout)
 			defer cancel()
-			return action(member, ctx)
+			return action(daemon, ctx)
 		}),
 	}
 }

@@ -90,7 +90,7 @@ func printStatus(status *monitor.Status, options statusOptions) error {
 }
 
 func printSummary(table io.Writer, status *monitor.Status) {
-	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(member monitor.NodeStatus) bool { return !member.IsLive() })
+	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(nodeStatus monitor.NodeStatus) bool { return !nodeStatus.IsLive() })
 	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
 	if len(status.Overloads) > 0 {
 		fmt.Fprint(table, "Load:\toverloaded\n")
@@ -143,9 +143,9 @@ func printProgress(table io.Writer, label string, progress monitor.Progress) {
 // formatVersions counts the nodes that run each version, which shows the progress of an upgrade.
 func formatVersions(nodes []monitor.NodeStatus) string {
 	nodeCounts := map[string]int{}
-	for _, member := range nodes {
-		if member.HasAnswered {
-			nodeCounts[member.Version]++
+	for _, nodeStatus := range nodes {
+		if nodeStatus.HasAnswered {
+			nodeCounts[nodeStatus.Version]++
 		}
 	}
 	var parts []string
@@ -166,7 +166,7 @@ func selectNodeRows(status *monitor.Status) []monitor.NodeStatus {
 			hasProblem[address] = true
 		}
 	}
-	rows := slices.DeleteFunc(slices.Clone(status.Nodes), func(member monitor.NodeStatus) bool { return !hasProblem[member.Address] })
+	rows := slices.DeleteFunc(slices.Clone(status.Nodes), func(nodeStatus monitor.NodeStatus) bool { return !hasProblem[nodeStatus.Address] })
 	return rows[:min(len(rows), maxDefaultNodeRows)]
 }
 
@@ -178,14 +178,14 @@ func printNodes(table io.Writer, status *monitor.Status, listsAllNodes bool) {
 	if len(rows) > 0 {
 		fmt.Fprint(table, "\nNODE\tADDRESS\tSTATE\tMODE\tREPLICAS\tLEADERS\tUSED\tAVAILABLE\tSYNC\tCLOCK\tFAILURE DOMAIN\n")
 	}
-	for _, member := range rows {
+	for _, nodeStatus := range rows {
 		clockOffset := "-"
-		if member.HasAnswered {
-			clockOffset = fmt.Sprintf("%+.3f s", member.ClockOffsetSeconds)
+		if nodeStatus.HasAnswered {
+			clockOffset = fmt.Sprintf("%+.3f s", nodeStatus.ClockOffsetSeconds)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", member.ID, member.Address, member.Liveness, member.Mode,
-			member.ReplicaCount, member.LeaderCount, formatBytes(member.UsedBytes), formatBytes(member.AvailableBytes),
-			formatSeconds(member.SyncLatencySeconds), clockOffset, member.FailureDomain)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", nodeStatus.ID, nodeStatus.Address, nodeStatus.Liveness, nodeStatus.Mode,
+			nodeStatus.ReplicaCount, nodeStatus.LeaderCount, formatBytes(nodeStatus.UsedBytes), formatBytes(nodeStatus.AvailableBytes),
+			formatSeconds(nodeStatus.SyncLatencySeconds), clockOffset, nodeStatus.FailureDomain)
 	}
 	if omittedCount := len(status.Nodes) - len(rows); omittedCount > 0 {
 		fmt.Fprintf(table, "\n%s not shown; --nodes lists all.\n", monitor.FormatCount(omittedCount, "node"))

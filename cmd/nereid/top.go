@@ -124,9 +124,9 @@ func formatActivity(activity *monitor.Activity, rowLimit int) string {
 		fmt.Fprintln(table)
 	}
 	fmt.Fprint(table, "\nNODE\tREQUESTS/S\tERRORS/S\tP50\tP99\tREAD/S\tWRITE/S\n")
-	for _, member := range activity.Nodes[:min(len(activity.Nodes), rowLimit)] {
-		printRequestRates(table, member.Address, member.RequestRates, false)
-		fmt.Fprintf(table, "\t%s\t%s\n", formatBytes(member.ReadBytesPerSecond), formatBytes(member.WrittenBytesPerSecond))
+	for _, nodeActivity := range activity.Nodes[:min(len(activity.Nodes), rowLimit)] {
+		printRequestRates(table, nodeActivity.Address, nodeActivity.RequestRates, false)
+		fmt.Fprintf(table, "\t%s\t%s\n", formatBytes(nodeActivity.ReadBytesPerSecond), formatBytes(nodeActivity.WrittenBytesPerSecond))
 	}
 	fmt.Fprint(table, "\nRANGE\tREQUESTS/S\tSPACE\tLEADER\n")
 	for _, r := range activity.Ranges[:min(len(activity.Ranges), rowLimit)] {

@@ -26,11 +26,11 @@ func checkDistantClient(t *testing.T, cluster *testCluster, distant *testClient,
 		Matches: func(source, _ string, _ rpc.Method) bool { return source == distant.process.Name },
 	})
 	ctx, cancel := context.WithCancel(t.Context())
-	var rivals sync.WaitGroup
-	defer rivals.Wait()
+	var competingCalls sync.WaitGroup
+	defer competingCalls.Wait()
 	defer cancel()
 	for _, step := range rivalSteps {
-		rivals.Go(func() {
+		competingCalls.Go(func() {
 			for ctx.Err() == nil {
 				step()
 			}

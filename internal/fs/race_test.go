@@ -203,11 +203,11 @@ func checkCreatesAndAppends(t *testing.T, callCount, recordLength int, minReques
 	})
 }
 
-// treeCensus counts the names under which each inode is reachable.
-type treeCensus map[uint64]uint32
+// linkCounter counts the names under which each inode is reachable.
+type linkCounter map[uint64]uint32
 
 // visitDirectory checks the link counts and the ".." entries below inode.
-func (census treeCensus) visitDirectory(t *testing.T, client *testClient, inode, parent uint64) {
+func (census linkCounter) visitDirectory(t *testing.T, client *testClient, inode, parent uint64) {
 	dotDot, err := client.Lookup(t.Context(), superuser, inode, "..")
 	require.NoError(t, err)
 	assert.Equal(t, parent, dotDot.Inode)
@@ -268,7 +268,7 @@ func runRacesWithFaults(t *testing.T, cluster *testCluster, seed uint64) {
 	})
 	cluster.Network.SetMessageFaults(memnet.MessageFaults{})
 
-	census := treeCensus{}
+	census := linkCounter{}
 	census.visitDirectory(t, clients[0], fs.RootInode, fs.RootInode)
 	for _, inodes := range slices.Concat(created, [][]uint64{directories[1:]}) {
 		for _, inode := range inodes {

@@ -89,16 +89,16 @@ func generateToken(authority certificate.Authority, role certificate.Role, lifet
 
 // verifyToken returns the record of the token in request, if that token is valid.
 func (r *registry) verifyToken(request *wire.JoinRequest) (*wire.AccessRecord, error) {
-	const remedy = "create another with 'nereid token create' on a node"
+	const advice = "create another with 'nereid token create' on a node"
 	id, digest := certificate.ID(request.TokenId), sha256.Sum256(request.TokenSecret)
 	switch record := r.findRecord(KindToken, id); {
 	case subtle.ConstantTimeCompare(record.GetSecretDigest(), digest[:]) != 1:
-		return nil, fmt.Errorf("token %v is unknown or expired long ago: %s", id, remedy)
+		return nil, fmt.Errorf("token %v is unknown or expired long ago: %s", id, advice)
 	case record.RevocationTime != 0:
-		return nil, fmt.Errorf("token %v was revoked at %s: %s", id, formatTime(record.RevocationTime), remedy)
+		return nil, fmt.Errorf("token %v was revoked at %s: %s", id, formatTime(record.RevocationTime), advice)
 	case time.Now().After(decodeTime(record.ExpiryTime)):
 		return nil, fmt.Errorf("token %v expired at %s, and the clock of the node shows %s: %s",
-			id, formatTime(record.ExpiryTime), certificate.FormatTime(time.Now()), remedy)
+			id, formatTime(record.ExpiryTime), certificate.FormatTime(time.Now()), advice)
 	default:
 		return record, nil
 	}

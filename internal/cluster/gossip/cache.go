@@ -15,7 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
-// Config holds the dependencies of a Directory.
+// Config holds the dependencies of a Cache.
 type Config struct {
 	ClusterID uint64
 	// Self gives the ID, address and failure domain of this node.
@@ -75,7 +75,7 @@ type Cache struct {
 	partners []*link
 }
 
-// New returns a directory and registers its handlers. It learns nothing by itself until Run.
+// New returns a cache and registers its handlers. It learns nothing by itself until Run.
 func New(config Config) *Cache {
 	d := &Cache{
 		config:          config,

@@ -39,5 +39,5 @@
 // Each record has the node's space counters (space.go), from which package capacity
 // derives how many bytes of files fit.
 //
-// Directory.saveMutex precedes Directory.mutex, which is never held during a call or a callback.
+// Cache.saveMutex precedes Cache.mutex, which is never held during a call or a callback.
 package gossip

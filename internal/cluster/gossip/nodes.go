@@ -203,7 +203,7 @@ func (d *Cache) suspectNode(record *wire.NodeRecord) {
 }
 
 // ListPeers returns the ID, address, failure domain, mode and replacement of every known node. A
-// directory that starts from them can reach the cluster.
+// cache that starts from them can reach the cluster.
 func (d *Cache) ListPeers() []*wire.NodeRecord {
 	var peers []*wire.NodeRecord
 	for _, node := range d.ListNodes() {

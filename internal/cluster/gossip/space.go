@@ -33,7 +33,7 @@ const (
 
 var methodGetUsage = rpc.Method{ID: 49, Name: "get usage", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 
-// cachedSpace is valid for as long as the directory has the same records, which are immutable.
+// cachedSpace is valid for as long as the cache has the same records, which are immutable.
 type cachedSpace struct {
 	nodes, returningNodes, holders []*wire.NodeRecord
 	space                          *wire.SpaceResponse

@@ -53,9 +53,9 @@ type Greeter struct {
 	OnProof func(error)
 }
 
-func (g *Greeter) buildGreeting(member *RunningNode) *wire.Greeting {
+func (g *Greeter) buildGreeting(runningNode *RunningNode) *wire.Greeting {
 	greeting := &wire.Greeting{ClusterId: g.Store.GetClusterID()}
-	if member != nil {
+	if runningNode != nil {
 		greeting.NodeId, greeting.Address = g.Self.NodeId, g.Self.Address
 		greeting.IsRestored, greeting.IsRestoring = g.Store.GetRecord().Restore != nil, g.Store.IsRestoring()
 	}
@@ -64,8 +64,8 @@ func (g *Greeter) buildGreeting(member *RunningNode) *wire.Greeting {
 
 // GreetServer implements rpc.ClientConfig.Greet.
 func (g *Greeter) GreetServer(exchange rpc.Exchange) error {
-	member := g.FindRunningNode()
-	greeting := g.buildGreeting(member)
+	runningNode := g.FindRunningNode()
+	greeting := g.buildGreeting(runningNode)
 	answer, err := exchange(greeting)
 	switch originalID := answer.GetOriginalClusterId(); {
 	case answer.GetIsSuperseded() && g.Store.GetState() != Fenced:
@@ -79,16 +79,16 @@ func (g *Greeter) GreetServer(exchange rpc.Exchange) error {
 		return fmt.Errorf("this node has joined another cluster than %016x during the handshake", answer.ClusterId)
 	case answer.ClusterId == 0 && g.Store.GetRecord().Manifest.GetIsClone():
 		return errors.New("a clone calls no empty node, because that may replace a node of the original")
-	case !answer.ExpectsGreeting || member == nil:
+	case !answer.ExpectsGreeting || runningNode == nil:
 		return nil
 	}
-	if err := g.checkEvidence(member, answer); err != nil {
+	if err := g.checkEvidence(runningNode, answer); err != nil {
 		return err
 	}
-	member.describeReceiver(greeting, answer.NodeId)
-	greeting.SenderCounter = member.Counters.GetOwnCounter()
+	runningNode.describeReceiver(greeting, answer.NodeId)
+	greeting.SenderCounter = runningNode.Counters.GetOwnCounter()
 	if answer, err = exchange(greeting); err == nil {
-		member.Counters.ObservePeerCounter(answer.NodeId, answer.SenderCounter)
+		runningNode.Counters.ObservePeerCounter(answer.NodeId, answer.SenderCounter)
 	} else if answer.GetIsDiscarded() {
 		g.OnProof(ErrDiscarded)
 	}
@@ -97,29 +97,29 @@ func (g *Greeter) GreetServer(exchange rpc.Exchange) error {
 
 // AnswerGreeting implements rpc.ServerConfig.AnswerGreeting.
 func (g *Greeter) AnswerGreeting(greeting *wire.Greeting) *wire.Greeting {
-	member := g.FindRunningNode()
-	answer := g.buildGreeting(member)
+	runningNode := g.FindRunningNode()
+	answer := g.buildGreeting(runningNode)
 	answer.OriginalClusterId = GetOriginalClusterID(g.Store.GetRecord().Manifest)
-	answer.IsActive = member != nil && g.Store.IsAdoptable()
+	answer.IsActive = runningNode != nil && g.Store.IsAdoptable()
 	isOwnProcess := greeting.NodeId == g.Self.NodeId && greeting.Address == g.Self.Address
 	switch {
 	case g.isSuperseded(greeting.ClusterId):
 		answer.IsSuperseded, answer.Refusal = true, fmt.Sprintf("'nereid node restore' has replaced cluster %016x", greeting.ClusterId)
 	case greeting.IsForeignTo(answer.ClusterId):
 		answer.Refusal = fmt.Sprintf("the node at %s belongs to cluster %016x, and the caller to cluster %016x", g.Self.Address, answer.ClusterId, greeting.ClusterId)
-	case member == nil || greeting.NodeId == 0 || isOwnProcess:
+	case runningNode == nil || greeting.NodeId == 0 || isOwnProcess:
 	case greeting.NodeId == g.Self.NodeId:
 		answer.Refusal = fmt.Sprintf("node %016x runs at both %s and %s, so one of them is a copy", g.Self.NodeId, g.Self.Address, greeting.Address)
 	case greeting.SenderCounter == nil:
-		member.describeReceiver(answer, greeting.NodeId)
+		runningNode.describeReceiver(answer, greeting.NodeId)
 		answer.ExpectsGreeting = true
 	default:
-		if err := g.checkEvidence(member, greeting); err != nil {
+		if err := g.checkEvidence(runningNode, greeting); err != nil {
 			answer.Refusal, answer.IsDiscarded = fmt.Sprintf("the node at %s: %v", g.Self.Address, err), errors.Is(err, errLaterPeer)
 			break
 		}
-		member.Counters.ObservePeerCounter(greeting.NodeId, greeting.SenderCounter)
-		answer.SenderCounter = member.Counters.GetOwnCounter()
+		runningNode.Counters.ObservePeerCounter(greeting.NodeId, greeting.SenderCounter)
+		answer.SenderCounter = runningNode.Counters.GetOwnCounter()
 	}
 	return answer
 }
@@ -144,16 +144,16 @@ func (m *RunningNode) describeReceiver(greeting *wire.Greeting, receiverID uint6
 var errLaterPeer = errors.New("the store of the peer is later than the backup from which this cluster serves")
 
 // checkEvidence returns an error if peer holds a counter that this disk never had.
-func (g *Greeter) checkEvidence(member *RunningNode, peer *wire.Greeting) error {
-	proof := member.Counters.CheckOwnCounter(peer.NodeId, peer.ReceiverCounter)
+func (g *Greeter) checkEvidence(runningNode *RunningNode, peer *wire.Greeting) error {
+	proof := runningNode.Counters.CheckOwnCounter(peer.NodeId, peer.ReceiverCounter)
 	switch {
 	case proof != nil && peer.IsRestoring && g.Store.IsAdoptable():
 		return errLaterPeer // Its counters are from the history that the operator has discarded.
-	case peer.IsRestored && !member.knowsNode(peer.NodeId):
+	case peer.IsRestored && !runningNode.knowsNode(peer.NodeId):
 		return fmt.Errorf("node %016x at %s is not in the backup of node %016x: if it joined later, run 'nereid node reset' on it", peer.NodeId, peer.Address, g.Self.NodeId)
 	case proof == nil:
 		return nil
-	case g.mayBelongToCopy(member, peer):
+	case g.mayBelongToCopy(runningNode, peer):
 		return fmt.Errorf("node %016x at %s has run with another copy of node %016x, and this node has recorded other addresses", peer.NodeId, peer.Address, g.Self.NodeId)
 	default:
 		g.OnProof(proof)
@@ -162,11 +162,11 @@ func (g *Greeter) checkEvidence(member *RunningNode, peer *wire.Greeting) error 
 }
 
 // mayBelongToCopy reports whether peer may be part of a copy of the cluster at other addresses, which must not fence the original.
-func (g *Greeter) mayBelongToCopy(member *RunningNode, peer *wire.Greeting) bool {
+func (g *Greeter) mayBelongToCopy(runningNode *RunningNode, peer *wire.Greeting) bool {
 	if g.Self.Address != g.Store.GetRecord().Address {
 		return false // This node is not the original.
 	}
-	if recordedAddress, isKnown := member.ResolveAddress(peer.NodeId); isKnown {
+	if recordedAddress, isKnown := runningNode.ResolveAddress(peer.NodeId); isKnown {
 		return recordedAddress != peer.Address
 	}
 	return peer.ReceiverAddress != g.Self.Address

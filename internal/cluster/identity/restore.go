@@ -52,20 +52,20 @@ func markRestored(record *wire.NodeIdentity, restore *wire.Restore) {
 	formerID := manifest.ClusterId
 	manifest.OriginalClusterId, manifest.IsClone = GetOriginalClusterID(manifest), restore.IsClone
 	manifest.ClusterId = deriveClusterID(manifest.OriginalClusterId, restore)
-	members := restore.Members
+	nodes := restore.Members
 	if restore.IsClone && record.Restore.GetIsClone() {
 		restore.Members = record.Restore.Members // CheckAddress needs those of the original.
 	}
 	restore.IsPending, record.Restore, record.IsRestoreAnnounced = true, restore, false
 	supersedeClusters(record, formerID)
-	markUnverified(record, fmt.Sprintf("it belongs to restore %016x", restore.RestoreId), members)
+	markUnverified(record, fmt.Sprintf("it belongs to restore %016x", restore.RestoreId), nodes)
 }
 
 // CheckAddress refuses a clone at an address that its original has ever had. The configurations
 // of the original may still list it, and a new client or an empty node would then adopt the clone.
 func (s *Store) CheckAddress(address string) error {
 	restore := s.GetRecord().Restore
-	if restore.GetIsClone() && slices.ContainsFunc(restore.Members, func(member *wire.NodeRecord) bool { return member.Address == address }) {
+	if restore.GetIsClone() && slices.ContainsFunc(restore.Members, func(nodeRecord *wire.NodeRecord) bool { return nodeRecord.Address == address }) {
 		return fmt.Errorf("a clone cannot run at %s, where the clients of its original may call it: choose another host or port", address)
 	}
 	return nil
@@ -95,8 +95,8 @@ func CanAnnounceRestore(record *wire.NodeIdentity, reports map[uint64]*wire.Stor
 		}
 	}
 	return restore.GetSystemRange() != nil && restore.SystemRange.HasNodeMajority(func(nodeID uint64) bool {
-		return isActiveNode(reports[nodeID], clusterID) && slices.ContainsFunc(restore.Members, func(member *wire.NodeRecord) bool {
-			return member.NodeId == nodeID && member.Address == reports[nodeID].Node.Address
+		return isActiveNode(reports[nodeID], clusterID) && slices.ContainsFunc(restore.Members, func(nodeRecord *wire.NodeRecord) bool {
+			return nodeRecord.NodeId == nodeID && nodeRecord.Address == reports[nodeID].Node.Address
 		})
 	})
 }

@@ -125,17 +125,17 @@ func (s *Store) applyEvent(event Event, saveState func() error) error {
 }
 
 // Suspect applies EventSuspicion. members are the nodes as the copy has recorded them.
-func (s *Store) Suspect(evidence string, members []*wire.NodeRecord) error {
+func (s *Store) Suspect(evidence string, nodes []*wire.NodeRecord) error {
 	return s.applyEvent(EventSuspicion, func() error {
-		return s.UpdateRecord(func(record *wire.NodeIdentity) { markUnverified(record, evidence, members) })
+		return s.UpdateRecord(func(record *wire.NodeIdentity) { markUnverified(record, evidence, nodes) })
 	})
 }
 
 // markUnverified keeps the replaced nodes of a store that is unverified already, because gossip may have updated members since its copy.
-func markUnverified(record *wire.NodeIdentity, evidence string, members []*wire.NodeRecord) {
-	for _, member := range members {
-		if member.IsReplaced && !record.IsUnverified {
-			record.ReplacedNodeIds = append(record.ReplacedNodeIds, member.NodeId)
+func markUnverified(record *wire.NodeIdentity, evidence string, nodes []*wire.NodeRecord) {
+	for _, nodeRecord := range nodes {
+		if nodeRecord.IsReplaced && !record.IsUnverified {
+			record.ReplacedNodeIds = append(record.ReplacedNodeIds, nodeRecord.NodeId)
 		}
 	}
 	record.IsUnverified, record.Suspicion = true, evidence

@@ -44,12 +44,12 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	assessment.Node, assessment.ShortageBytes = subject.Record, s.computeShortage(ctx, request)
 	assessment.BlockingSnapshotCount = s.countBlockingSnapshots(ctx, request.NodeId)
 	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
-	for _, member := range s.Gossip.ListNodes() {
-		record := member.Record
-		if member.Liveness == gossip.Live && record.Address == subject.Record.Address && record.NodeId != request.NodeId && assessment.StartId == 0 {
+	for _, clusterNode := range s.Gossip.ListNodes() {
+		record := clusterNode.Record
+		if clusterNode.Liveness == gossip.Live && record.Address == subject.Record.Address && record.NodeId != request.NodeId && assessment.StartId == 0 {
 			assessment.Successor = record
 		}
-		isTarget := member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING && record.NodeId != request.NodeId
+		isTarget := clusterNode.Liveness == gossip.Live && clusterNode.GetMode() == wire.NodeMode_SERVING && record.NodeId != request.NodeId
 		if isTarget && (assessment.FullestNode == nil || record.AvailableBytes < assessment.FullestNode.AvailableBytes) {
 			assessment.FullestNode = record
 		}
@@ -113,8 +113,8 @@ func (s *service) countServingNodes(ctx context.Context, request *wire.NodeReque
 		return count
 	}
 	servingCount, unqueriedIDs := countServing(reports), map[uint64]bool{}
-	for _, member := range s.Gossip.ListNodes() {
-		if nodeID := member.Record.NodeId; !peerIDs[nodeID] {
+	for _, clusterNode := range s.Gossip.ListNodes() {
+		if nodeID := clusterNode.Record.NodeId; !peerIDs[nodeID] {
 			unqueriedIDs[nodeID] = true
 		}
 	}
@@ -137,12 +137,12 @@ func (s *service) fetchReports(ctx context.Context, method rpc.Method, request *
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	responses := concurrent.Map(slices.Collect(maps.Keys(peerIDs)), concurrent.Unlimited, func(nodeID uint64) *wire.PeerReport {
-		member, isKnown := s.Gossip.FindNode(nodeID)
-		if !isKnown || member.Liveness == gossip.Lost { // Gossip lags behind the return of a node.
+		clusterNode, isKnown := s.Gossip.FindNode(nodeID)
+		if !isKnown || clusterNode.Liveness == gossip.Lost { // Gossip lags behind the return of a node.
 			return nil
 		}
 		report := &wire.PeerReport{}
-		if _, err := s.Client.Call(ctx, member.Record.Address, method, request, report, nil); err != nil || report.NodeId != nodeID {
+		if _, err := s.Client.Call(ctx, clusterNode.Record.Address, method, request, report, nil); err != nil || report.NodeId != nodeID {
 			return nil
 		}
 		return report

@@ -175,8 +175,8 @@ func TestRecoveryOnACopiedSurvivorNamesTheFlagThatItNeeds(t *testing.T) {
 		plan, err := f.planRecovery(1, 2)
 		require.NoError(t, err)
 		require.ErrorContains(t, plan.Execute(t.Context()), "--trust-copied-directory")
-		for _, member := range f.GetNode(0).GetGossipCache().ListNodes() {
-			require.False(t, gossip.IsDeclaredLost(member.Record), "the refused recovery has declared a node lost")
+		for _, clusterNode := range f.GetNode(0).GetGossipCache().ListNodes() {
+			require.False(t, gossip.IsDeclaredLost(clusterNode.Record), "the refused recovery has declared a node lost")
 		}
 
 		f.StopNode(0)

@@ -134,8 +134,8 @@ func TestSnapshotsAndShrinkingBelowSixNodesExcludeEachOther(t *testing.T) {
 		go func() { finished <- decommission() }()
 		for index := range f.CountNodes() {
 			f.WaitUntil("the node knows of the decommission", func() bool {
-				member, _ := f.GetNode(index).GetGossipCache().FindNode(f.GetNode(5).GetID())
-				return member.GetMode() == wire.NodeMode_DECOMMISSIONED
+				clusterNode, _ := f.GetNode(index).GetGossipCache().FindNode(f.GetNode(5).GetID())
+				return clusterNode.GetMode() == wire.NodeMode_DECOMMISSIONED
 			})
 		}
 		_, err = catalog.Create(t.Context(), "snapshot")

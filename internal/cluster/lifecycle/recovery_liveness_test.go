@@ -11,8 +11,8 @@ import (
 )
 
 func (f *fixture) countLostNodes() (lostCount int) {
-	for _, member := range f.GetStatus().Nodes {
-		if member.Liveness == gossip.Lost.String() {
+	for _, clusterNode := range f.GetStatus().Nodes {
+		if clusterNode.Liveness == gossip.Lost.String() {
 			lostCount++
 		}
 	}
@@ -36,8 +36,8 @@ func TestRecoveryAcceptsReplacedNodesAsSoonAsTheStatusCallsThemLost(t *testing.T
 		plan, err := f.planRecovery(1, 2)
 		require.NoError(t, err)
 		require.Len(t, plan.LostNodes, 2)
-		member, _ := f.GetNode(0).GetGossipCache().FindNode(formerID)
-		require.Equal(t, gossip.Live, member.Liveness, "the survivor's gossip has yet to learn of the replacement")
+		clusterNode, _ := f.GetNode(0).GetGossipCache().FindNode(formerID)
+		require.Equal(t, gossip.Live, clusterNode.Liveness, "the survivor's gossip has yet to learn of the replacement")
 		require.NoError(t, plan.Execute(t.Context()))
 	})
 }
@@ -49,8 +49,8 @@ func TestStartingNodeDoesNotReportLongFailedPeersAsAnswering(t *testing.T) {
 		f.CrashNode(2)
 		f.RestartNode(2)
 		f.WaitUntil("node 2 has received gossip", func() bool {
-			member, _ := f.GetNode(2).GetGossipCache().FindNode(f.GetNode(0).GetID())
-			return member.Liveness == gossip.Live
+			clusterNode, _ := f.GetNode(2).GetGossipCache().FindNode(f.GetNode(0).GetID())
+			return clusterNode.Liveness == gossip.Live
 		})
 		_, err := f.planRecovery(3, 4)
 		require.NoError(t, err)

@@ -74,36 +74,36 @@ func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buff
 		}
 	}
 	response := &wire.ListNodesResponse{}
-	for _, member := range s.Gossip.ListNodes() {
-		if !member.HasLeft() || hasReplica[member.Record.NodeId] {
-			response.Nodes = append(response.Nodes, member.Record)
-		} else if member.IsRetained() {
-			response.LostNodes = append(response.LostNodes, member.Record)
+	for _, clusterNode := range s.Gossip.ListNodes() {
+		if !clusterNode.HasLeft() || hasReplica[clusterNode.Record.NodeId] {
+			response.Nodes = append(response.Nodes, clusterNode.Record)
+		} else if clusterNode.IsRetained() {
+			response.LostNodes = append(response.LostNodes, clusterNode.Record)
 		}
 	}
 	return response, nil, nil
 }
 
 func (s *service) findNode(nodeID uint64) (gossip.Node, error) {
-	member, isKnown := s.Gossip.FindNode(nodeID)
+	clusterNode, isKnown := s.Gossip.FindNode(nodeID)
 	if !isKnown {
-		return member, fmt.Errorf("node %016x is unknown", nodeID)
+		return clusterNode, fmt.Errorf("node %016x is unknown", nodeID)
 	}
-	return member, nil
+	return clusterNode, nil
 }
 
 func (s *service) handleSetMode(_ context.Context, request *wire.SetNodeModeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	member, err := s.findNode(request.NodeId)
+	clusterNode, err := s.findNode(request.NodeId)
 	if err != nil {
 		return nil, nil, err
 	}
-	if gossip.IsDeclaredLost(member.Record) {
+	if gossip.IsDeclaredLost(clusterNode.Record) {
 		return nil, nil, fmt.Errorf("node %016x was declared lost, so it can return only as a new node", request.NodeId)
 	}
 	if mode := s.Gossip.MergeMode(request.NodeId, &wire.NodeMode{Value: request.Mode, Version: request.Version}); mode != request.Mode {
 		return nil, nil, fmt.Errorf("a later command has set the mode of node %016x to %v", request.NodeId, mode)
 	}
-	s.Logger.Info("changed the mode of a node", "address", member.Record.Address, "mode", request.Mode)
+	s.Logger.Info("changed the mode of a node", "address", clusterNode.Record.Address, "mode", request.Mode)
 	return nil, nil, nil
 }
 

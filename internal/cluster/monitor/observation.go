@@ -175,7 +175,7 @@ func (r RangeStatus) HasMajority(isIncluded func(voter ID) bool) bool {
 	return tally.HasMajority()
 }
 
-// buildObservation takes conditions by node ID, of the nodes that answered.
+// buildObservation takes healthReports by node ID, of the nodes that answered.
 func (r *observer) buildObservation(response *wire.ClusterStatusResponse, healthReports map[uint64]*wire.NodeHealthResponse) *Observation {
 	files := response.Space.GetFiles()
 	status := &Observation{

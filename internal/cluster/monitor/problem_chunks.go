@@ -55,7 +55,7 @@ func findSealedRanges(status *Status) []Problem {
 		"Too few nodes or failure domains remain for the erasure code, so large files will take about twice the space. Add a node to stop this.", []string{}}}
 }
 
-// isRewriteBlocked reports whether gossip.Directory.CanCopyChunks is false for any group.
+// isRewriteBlocked reports whether gossip.Cache.CanCopyChunks is false for any group.
 func isRewriteBlocked(status *Status) bool {
 	nodes := status.indexNodes()
 	lacksMargin := func(m NodeStatus) bool {

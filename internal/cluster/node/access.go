@@ -68,11 +68,11 @@ func (i *instance) getManifest() *wire.ClusterManifest {
 
 // listPeerAddresses returns the addresses of the other members, whatever their liveness.
 func (i *instance) listPeerAddresses() []string {
-	return i.listNodeAddresses(func(member gossip.Node) bool { return member.Record.NodeId != i.self.NodeId })
+	return i.listNodeAddresses(func(clusterNode gossip.Node) bool { return clusterNode.Record.NodeId != i.self.NodeId })
 }
 
 func (i *instance) listLiveAddresses() []string {
-	return i.listNodeAddresses(func(member gossip.Node) bool { return member.Liveness == gossip.Live })
+	return i.listNodeAddresses(func(clusterNode gossip.Node) bool { return clusterNode.Liveness == gossip.Live })
 }
 
 func (i *instance) listNodeAddresses(isSelected func(gossip.Node) bool) (addresses []string) {
@@ -80,9 +80,9 @@ func (i *instance) listNodeAddresses(isSelected func(gossip.Node) bool) (address
 	if m == nil {
 		return nil
 	}
-	for _, member := range m.gossip.ListNodes() {
-		if isSelected(member) {
-			addresses = append(addresses, member.Record.Address)
+	for _, clusterNode := range m.gossip.ListNodes() {
+		if isSelected(clusterNode) {
+			addresses = append(addresses, clusterNode.Record.Address)
 		}
 	}
 	return addresses

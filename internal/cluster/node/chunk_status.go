@@ -25,8 +25,8 @@ type chunkCount struct {
 
 func (m *services) getLiveness() map[uint64]bool {
 	isLive := map[uint64]bool{}
-	for _, member := range m.gossip.ListNodes() {
-		isLive[member.Record.NodeId] = member.Liveness == gossip.Live
+	for _, clusterNode := range m.gossip.ListNodes() {
+		isLive[clusterNode.Record.NodeId] = clusterNode.Liveness == gossip.Live
 	}
 	return isLive
 }
@@ -40,12 +40,12 @@ func (m *services) listDegradedChunks() map[uint64]*wire.PayloadBacklog {
 	defer m.chunkCounts.mutex.Unlock()
 	for _, local := range m.store.ListRanges() {
 		route := local.Replica.GetRoute()
-		descriptor, condition := route.Range, monitor.AssessRange(route, isLive)
+		descriptor, health := route.Range, monitor.AssessRange(route, isLive)
 		// The chunks that a learner has yet to copy are as safe as before its move began.
 		if descriptor.FindReplica(m.nodeID).GetRole() == wire.ReplicaDescriptor_LEARNER {
 			delete(backlogs, descriptor.RangeId)
 		}
-		if !wire.GetSpace(descriptor.FirstGroup).HoldsPayloads() || !condition.IsUnderReplicated || condition.FirstLiveVoterID != m.nodeID {
+		if !wire.GetSpace(descriptor.FirstGroup).HoldsPayloads() || !health.IsUnderReplicated || health.FirstLiveVoterID != m.nodeID {
 			continue
 		}
 		entry := m.chunkCounts.entries[descriptor.RangeId]
@@ -57,7 +57,7 @@ func (m *services) listDegradedChunks() map[uint64]*wire.PayloadBacklog {
 		if entries[descriptor.RangeId] = entry; entry.count == 0 {
 			continue
 		}
-		spareCount := condition.LiveVoterCount - max(int(descriptor.Code.GetDataFragmentCount()), 1)
+		spareCount := health.LiveVoterCount - max(int(descriptor.Code.GetDataFragmentCount()), 1)
 		backlog := &wire.PayloadBacklog{MissingCount: entry.count, MinSpareCount: int32(max(spareCount, -1))}
 		if spareCount < 0 {
 			backlog.LostCount = entry.count

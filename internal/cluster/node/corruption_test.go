@@ -174,8 +174,8 @@ func TestRangeWithoutCompleteReplicaIsReported(t *testing.T) {
 	runCorruptibleCluster(t, func(t *testing.T, c *corruptibleCluster) {
 		c.restartWithDamage(3, "engine/*.sst", removeFile)
 		time.Sleep(10 * time.Second)
-		for _, member := range c.GetStatus().Nodes {
-			assert.Positive(t, member.IncompleteReplicaCount)
+		for _, clusterNode := range c.GetStatus().Nodes {
+			assert.Positive(t, clusterNode.IncompleteReplicaCount)
 		}
 	})
 }

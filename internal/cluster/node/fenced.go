@@ -73,12 +73,14 @@ func (i *instance) startFenced(membership *wire.ClusterMembership) error {
 	i.tasks.Go(func() {
 		warningRate := rate.Sometimes{Interval: copyWarningInterval}
 		for startTime := time.Now(); ; {
-			obstacle := i.checkReplacement(membership, ranges, startTime)
-			if obstacle == nil {
+			replacementErr := i.checkReplacement(membership, ranges, startTime)
+			if replacementErr == nil {
 				i.fail(fmt.Errorf("%w: %s", errReplaceable, i.identity.GetEvidence()))
 				return
 			}
-			warningRate.Do(func() { i.config.Logger.Error(i.buildFenceError().Error(), "not_replaced_because", obstacle.Error()) })
+			warningRate.Do(func() {
+				i.config.Logger.Error(i.buildFenceError().Error(), "not_replaced_because", replacementErr.Error())
+			})
 			if !clock.Sleep(i.lifetime, computePollDelay(startTime)) {
 				return
 			}

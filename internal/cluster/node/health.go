@@ -71,13 +71,13 @@ func (m *services) listDisconnectedVoters() (nodeIDs []uint64) {
 }
 
 // hasLiveMajority counts lost nodes too, because an isolated node soon considers all others lost.
-func hasLiveMajority(members []gossip.Node) bool {
+func hasLiveMajority(clusterNodes []gossip.Node) bool {
 	liveCount, memberCount := 0, 0
-	for _, member := range members {
-		if member.Liveness == gossip.Live {
+	for _, clusterNode := range clusterNodes {
+		if clusterNode.Liveness == gossip.Live {
 			liveCount++
 		}
-		if member.Liveness == gossip.Live || member.IsRetained() {
+		if clusterNode.Liveness == gossip.Live || clusterNode.IsRetained() {
 			memberCount++
 		}
 	}

@@ -52,9 +52,9 @@ func TestDefaultLayoutIsBalancedAndSpreadsALargeWrite(t *testing.T) {
 			if nodeCount == 6 {
 				replicaCount += 3 * 48 // The coded ranges have six voters.
 			}
-			for _, member := range status.Nodes {
-				assert.InDelta(t, len(status.Ranges)/nodeCount, member.LeaderCount, 1)
-				assert.InDelta(t, replicaCount/nodeCount, member.ReplicaCount, 1)
+			for _, clusterNode := range status.Nodes {
+				assert.InDelta(t, len(status.Ranges)/nodeCount, clusterNode.LeaderCount, 1)
+				assert.InDelta(t, replicaCount/nodeCount, clusterNode.ReplicaCount, 1)
 			}
 
 			routes, isWritten := cluster.GetNode(0).GetGossipCache(), map[uint64]bool{}

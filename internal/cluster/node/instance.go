@@ -82,7 +82,7 @@ type instance struct {
 	fail     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 
-	// installMutex guards the setting of member, and the start of tasks by a handler.
+	// installMutex guards the setting of services, and the start of tasks by a handler.
 	installMutex sync.Mutex
 	// installation, if not nil, is closed when installMembership returns. Handshakes wait for it.
 	installation atomic.Pointer[chan struct{}]
@@ -239,8 +239,8 @@ func (i *instance) close() error {
 		i.server.Close()
 	}
 	i.tasks.Wait()
-	if member := i.services.Load(); member != nil {
-		member.close()
+	if running := i.services.Load(); running != nil {
+		running.close()
 	}
 	if i.client != nil {
 		i.client.Close()

@@ -53,8 +53,8 @@ func (m *services) writeChunkMetrics(w metrics.Writer) {
 func (m *services) writeReplicaMetrics(w metrics.Writer) {
 	var nodeCounts [gossip.Lost + 1]int
 	isLive := m.getLiveness()
-	for _, member := range m.gossip.ListNodes() {
-		nodeCounts[member.Liveness]++
+	for _, clusterNode := range m.gossip.ListNodes() {
+		nodeCounts[clusterNode.Liveness]++
 	}
 	for liveness, count := range nodeCounts {
 		w.WriteGauge("known_nodes", "Nodes of the cluster, as this node sees them.", float64(count), "liveness", gossip.Liveness(liveness).String())
@@ -63,18 +63,18 @@ func (m *services) writeReplicaMetrics(w metrics.Writer) {
 	var leaderCount, underReplicatedCount, copyingCount, unavailableCount float64
 	replicas := m.store.GetHost().ListReplicas()
 	for _, replica := range replicas {
-		condition := monitor.AssessRange(replica.GetRoute(), isLive)
-		if !condition.IsAvailable {
+		health := monitor.AssessRange(replica.GetRoute(), isLive)
+		if !health.IsAvailable {
 			unavailableCount++
 		}
 		if !replica.IsLeader() {
 			continue
 		}
 		leaderCount++
-		if condition.IsUnderReplicated {
+		if health.IsUnderReplicated {
 			underReplicatedCount++
 		}
-		if condition.HasLearner {
+		if health.HasLearner {
 			copyingCount++
 		}
 	}

@@ -31,10 +31,10 @@ func (i *instance) runSnapshotCoordinator(m *services) {
 
 // checkSnapshotCreation refuses a snapshot that would keep a decommission from finishing.
 func (m *services) checkSnapshotCreation() error {
-	for _, member := range m.gossip.ListNodes() {
-		isLeaving := member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_DECOMMISSIONED
-		if isLeaving && m.gossip.RequiresRecoding(member.Record.NodeId) {
-			return fmt.Errorf("the decommission of %s must first rewrite the erasure-coded chunks, which a snapshot would keep", member.Record.Address)
+	for _, clusterNode := range m.gossip.ListNodes() {
+		isLeaving := clusterNode.Liveness == gossip.Live && clusterNode.GetMode() == wire.NodeMode_DECOMMISSIONED
+		if isLeaving && m.gossip.RequiresRecoding(clusterNode.Record.NodeId) {
+			return fmt.Errorf("the decommission of %s must first rewrite the erasure-coded chunks, which a snapshot would keep", clusterNode.Record.Address)
 		}
 	}
 	return nil

@@ -109,16 +109,16 @@ func (n *Node) GetEngine() *engine.Engine { return n.current.Load().engine }
 
 // GetStore returns nil while the node waits for a cluster, or is fenced.
 func (n *Node) GetStore() *kvserver.Store {
-	if member := n.current.Load().services.Load(); member != nil {
-		return member.store
+	if running := n.current.Load().services.Load(); running != nil {
+		return running.store
 	}
 	return nil
 }
 
 // GetGossipCache returns nil while the node waits for a cluster, or is fenced.
 func (n *Node) GetGossipCache() *gossip.Cache {
-	if member := n.current.Load().services.Load(); member != nil {
-		return member.gossip
+	if running := n.current.Load().services.Load(); running != nil {
+		return running.gossip
 	}
 	return nil
 }

@@ -15,13 +15,13 @@ import (
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
-// crowdedFS has no free space while its data directory has a stale store.
-type crowdedFS struct {
+// fullWithStaleStoreFS has no free space while its data directory has a stale store.
+type fullWithStaleStoreFS struct {
 	vfs.FS
 	directory string
 }
 
-func (f crowdedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (f fullWithStaleStoreFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
 	names, _ := f.List(f.directory)
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "stale-") }) {
@@ -33,7 +33,7 @@ func (f crowdedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestStaleStoreThatBlocksTheRefillIsDeletedOnceThePeersAreComplete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, client, oldNodeID := loseWriteOnNodeZero(t, testcluster.Config{ConfigureNode: func(_ int, config *node.Config) {
-			config.FS = crowdedFS{config.FS, config.DataDirectory}
+			config.FS = fullWithStaleStoreFS{config.FS, config.DataDirectory}
 		}})
 		cluster.RunReset(0) // The majority rule would keep the store in place.
 		cluster.RestartNode(0)

@@ -65,10 +65,10 @@ func Restore(config Config, options RestoreOptions) (result RestoreResult, err e
 		}
 	}
 	result = RestoreResult{RestoreID: ID(record.Restore.RestoreId), ClusterID: ID(record.Manifest.ClusterId), NodeID: ID(record.NodeId)}
-	for _, member := range restore.Members {
-		sharesRange := slices.ContainsFunc(ranges, func(descriptor *wire.RangeDescriptor) bool { return descriptor.FindReplica(member.NodeId) != nil })
-		if sharesRange && member.NodeId != record.NodeId && !slices.Contains(result.PeerAddresses, member.Address) {
-			result.PeerAddresses = append(result.PeerAddresses, member.Address)
+	for _, nodeRecord := range restore.Members {
+		sharesRange := slices.ContainsFunc(ranges, func(descriptor *wire.RangeDescriptor) bool { return descriptor.FindReplica(nodeRecord.NodeId) != nil })
+		if sharesRange && nodeRecord.NodeId != record.NodeId && !slices.Contains(result.PeerAddresses, nodeRecord.Address) {
+			result.PeerAddresses = append(result.PeerAddresses, nodeRecord.Address)
 		}
 	}
 	slices.Sort(result.PeerAddresses)

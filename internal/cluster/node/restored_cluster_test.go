@@ -83,8 +83,8 @@ func TestBackupThatRunsAtOtherAddressesStopsNoOriginal(t *testing.T) {
 		visitIndexes(cluster.RestartNode, 0, 1, 2)
 		time.Sleep(30 * time.Second)
 		requireSameStores()
-		for _, member := range cluster.GetNode(0).GetGossipCache().ListNodes() {
-			assert.NotContains(t, addresses, member.Record.Address)
+		for _, clusterNode := range cluster.GetNode(0).GetGossipCache().ListNodes() {
+			assert.NotContains(t, addresses, clusterNode.Record.Address)
 		}
 		putValue(t, cluster.NewClient(), "saved")
 	})

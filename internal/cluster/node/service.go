@@ -73,8 +73,8 @@ func (i *instance) handleGetClusterStatus(_ context.Context, request *wire.Clust
 	if !request.OmitsRoutes {
 		response.Routes = routes
 	}
-	for _, member := range m.gossip.ListNodes() {
-		response.Nodes = append(response.Nodes, &wire.ClusterStatusResponse_Node{Record: member.Record, Liveness: uint32(member.Liveness)})
+	for _, clusterNode := range m.gossip.ListNodes() {
+		response.Nodes = append(response.Nodes, &wire.ClusterStatusResponse_Node{Record: clusterNode.Record, Liveness: uint32(clusterNode.Liveness)})
 	}
 	return response, nil, nil
 }

@@ -239,7 +239,7 @@ func (i *instance) startBackgroundTasks(m *services) {
 	i.tasks.Go(func() { i.deleteStaleStores(m) })
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
 	if !i.config.DisablesPlacement {
-		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.gossip, Coding: getCoding(m.manifest), Client: i.client, Logger: i.config.Logger}
+		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Gossip: m.gossip, Coding: getCoding(m.manifest), Client: i.client, Logger: i.config.Logger}
 		config.Merges = placement.MergePolicy{
 			SplitBytes: cmp.Or(i.config.SplitBytes, kvserver.DefaultSplitBytes), Delay: cmp.Or(i.config.MergeDelay, placement.DefaultMergeDelay), InitialRanges: m.manifest.Ranges,
 		}

@@ -82,8 +82,8 @@ func (w *workload) stopAndVerify() {
 // isBalanced reports whether nodeCount nodes are listed, each within 15% of the mean in leaders and in replicas.
 func isBalanced(status *monitor.Observation, nodeCount int) bool {
 	meanLeaderCount := float64(len(status.Ranges)) / float64(nodeCount)
-	return len(status.Nodes) == nodeCount && status.UnderReplicatedRangeCount == 0 && !slices.ContainsFunc(status.Nodes, func(member monitor.NodeStatus) bool {
-		return math.Abs(float64(member.LeaderCount)/meanLeaderCount-1) > 0.15 || math.Abs(float64(member.ReplicaCount)/meanLeaderCount/3-1) > 0.15
+	return len(status.Nodes) == nodeCount && status.UnderReplicatedRangeCount == 0 && !slices.ContainsFunc(status.Nodes, func(clusterNode monitor.NodeStatus) bool {
+		return math.Abs(float64(clusterNode.LeaderCount)/meanLeaderCount-1) > 0.15 || math.Abs(float64(clusterNode.ReplicaCount)/meanLeaderCount/3-1) > 0.15
 	})
 }
 

@@ -43,13 +43,13 @@ const (
 func (m *model) chooseCodingGoal(view View) codingGoal {
 	var servingNodes, retainedNodes []*wire.NodeRecord
 	survivorCount := 0
-	for _, member := range view.Nodes {
-		if m.nodes[member.Record.NodeId].isServing() {
-			servingNodes = append(servingNodes, member.Record)
+	for _, clusterNode := range view.Nodes {
+		if m.nodes[clusterNode.Record.NodeId].isServing() {
+			servingNodes = append(servingNodes, clusterNode.Record)
 		}
-		if member.IsRetained() {
-			retainedNodes = append(retainedNodes, member.Record)
-			if member.Liveness != gossip.Lost {
+		if clusterNode.IsRetained() {
+			retainedNodes = append(retainedNodes, clusterNode.Record)
+			if clusterNode.Liveness != gossip.Lost {
 				survivorCount++
 			}
 		}

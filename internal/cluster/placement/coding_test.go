@@ -54,13 +54,13 @@ func TestCodedRangesKeepTwoFragmentsPerDomainThroughARepair(t *testing.T) {
 
 func TestUnequalDrivesReceiveFragmentsByCapacity(t *testing.T) {
 	s, random := newCodedSimulation(t, makeNamedDomains(slices.Repeat([]int{4}, 12)...)), rand.New(rand.NewPCG(1, 1))
-	for _, member := range s.Nodes {
-		member.Record.CapacityBytes = 4 << (40 + random.IntN(3))
+	for _, clusterNode := range s.Nodes {
+		clusterNode.Record.CapacityBytes = 4 << (40 + random.IntN(3))
 	}
 	s.runUntilStable()
 	utilizations := s.measureLoad().bytes
-	for index, member := range s.Nodes {
-		utilizations[index] /= float64(member.Record.CapacityBytes)
+	for index, clusterNode := range s.Nodes {
+		utilizations[index] /= float64(clusterNode.Record.CapacityBytes)
 	}
 	assert.Less(t, getMaxDeviation(utilizations), 0.1)
 }

@@ -30,12 +30,12 @@ const (
 
 // CoordinatorConfig holds the dependencies of RunCoordinator.
 type CoordinatorConfig struct {
-	NodeID    uint64
-	Directory *gossip.Cache
-	Coding    Coding
-	Merges    MergePolicy
-	Client    *rpc.Client
-	Logger    *slog.Logger
+	NodeID uint64
+	Gossip *gossip.Cache
+	Coding Coding
+	Merges MergePolicy
+	Client *rpc.Client
+	Logger *slog.Logger
 }
 
 // coordinator is used by the goroutine of RunCoordinator alone. Its maps are indexed by range ID.
@@ -94,7 +94,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 		results:           make(chan actionResult),
 	}
 	defer c.tasks.Wait()
-	// The first interval lets gossip fill the directory.
+	// The first interval lets gossip fill its cache.
 	planTime := time.Now().Add(c.interval)
 	timer := time.NewTimer(c.interval)
 	defer timer.Stop()
@@ -117,23 +117,23 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 }
 
 func (c *coordinator) runRound(ctx context.Context) {
-	members := c.Directory.ListNodes()
-	c.slowness.recordPressure(members, time.Since(c.slownessTime))
-	c.stragglers.recordPressure(members, time.Since(c.slownessTime))
+	clusterNodes := c.Gossip.ListNodes()
+	c.slowness.recordPressure(clusterNodes, time.Since(c.slownessTime))
+	c.stragglers.recordPressure(clusterNodes, time.Since(c.slownessTime))
 	c.slownessTime = time.Now()
-	firstLiveIndex := slices.IndexFunc(members, func(member gossip.Node) bool { return member.Liveness == gossip.Live })
-	if members[firstLiveIndex].Record.NodeId != c.NodeID {
+	firstLiveIndex := slices.IndexFunc(clusterNodes, func(clusterNode gossip.Node) bool { return clusterNode.Liveness == gossip.Live })
+	if clusterNodes[firstLiveIndex].Record.NodeId != c.NodeID {
 		return
 	}
 	if !time.Now().Before(c.nextPollTime) {
 		c.forgetFormerRanges()
-		c.pollLeaders(ctx, members)
+		c.pollLeaders(ctx, clusterNodes)
 		c.nextPollTime = time.Now().Add(c.interval)
 	}
 
 	view := View{
-		Nodes:             c.Directory.ListNodes(),
-		Routes:            c.Directory.ListRoutes(),
+		Nodes:             c.Gossip.ListNodes(),
+		Routes:            c.Gossip.ListRoutes(),
 		SizeBytes:         c.sizeBytes,
 		Loads:             c.loads,
 		Coding:            c.Coding,
@@ -146,7 +146,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 	if hasUnderfilledNode(view) {
 		c.growthEndTime = time.Now().Add(growthDuration)
 	}
-	view.LacksSpaceForCopies = c.Directory.GetSpace().LacksSpaceForCopies
+	view.LacksSpaceForCopies = c.Gossip.GetSpace().LacksSpaceForCopies
 	view.ToleratesNoise = time.Now().After(c.growthEndTime)
 	maps.DeleteFunc(c.transferBackoffs, func(_ uint64, b transferBackoff) bool { return time.Since(b.endTime) > maxTransferBackoff })
 	for nodeID, b := range c.transferBackoffs {
@@ -167,20 +167,20 @@ func (c *coordinator) runRound(ctx context.Context) {
 }
 
 // pollLeaders keeps the last size and load of a range that no node reports, as after a change of its leader.
-func (c *coordinator) pollLeaders(ctx context.Context, members []gossip.Node) {
-	for index, report := range fetchRangeReports(ctx, c.Client, members) {
+func (c *coordinator) pollLeaders(ctx context.Context, clusterNodes []gossip.Node) {
+	for index, report := range fetchRangeReports(ctx, c.Client, clusterNodes) {
 		maps.Copy(c.sizeBytes, report.GetSizeBytes())
 		for rangeID, load := range report.GetLoads() {
 			c.loads.recordLoad(rangeID, load)
 		}
-		c.avoidsLeadership[members[index].Record.NodeId] = report.GetAvoidsLeadership()
+		c.avoidsLeadership[clusterNodes[index].Record.NodeId] = report.GetAvoidsLeadership()
 	}
 }
 
 // forgetFormerRanges drops the reports of the ranges that a merge or a recovery has replaced.
 func (c *coordinator) forgetFormerRanges() {
 	hasRoute := map[uint64]bool{}
-	for _, route := range c.Directory.ListRoutes() {
+	for _, route := range c.Gossip.ListRoutes() {
 		hasRoute[route.Range.RangeId] = true
 	}
 	maps.DeleteFunc(c.sizeBytes, func(rangeID uint64, _ int64) bool { return !hasRoute[rangeID] })
@@ -190,11 +190,11 @@ func (c *coordinator) forgetFormerRanges() {
 func (c *coordinator) runAction(ctx context.Context, assignment Assignment, timeout time.Duration) {
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	address, _ := c.Directory.ResolveAddress(assignment.LeaderNodeID)
+	address, _ := c.Gossip.ResolveAddress(assignment.LeaderNodeID)
 	route, err := SendAction(callContext, c.Client, address, assignment.Action)
 	if err == nil {
 		// The next round must not plan from the old route, and gossip may be slower.
-		c.Directory.InsertRoute(route)
+		c.Gossip.InsertRoute(route)
 	}
 	select {
 	case c.results <- actionResult{action: assignment.Action, err: err}:

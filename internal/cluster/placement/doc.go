@@ -3,7 +3,7 @@
 // # Roles
 //
 // The live node with the lowest ID is the coordinator. It reads the routes and
-// the liveness from its directory, polls the leaders for the sizes and loads of
+// the liveness from its gossip cache, polls the leaders for the sizes and loads of
 // their ranges, calls Plan, and sends each action to the leader of its range. The
 // coordinator has no durable state and needs no range to be available.
 //

@@ -38,13 +38,13 @@ func TestEveryRangeSurvivesTheLossOfOneOfThreeOrMoreDomains(t *testing.T) {
 
 func TestDataFillsUnequalDisksEvenly(t *testing.T) {
 	s := newFilledSimulation(t, makeDefaultDomains(8))
-	for index, member := range s.Nodes {
-		member.Record.CapacityBytes = 1 << (40 + 2*(index%2))
+	for index, clusterNode := range s.Nodes {
+		clusterNode.Record.CapacityBytes = 1 << (40 + 2*(index%2))
 	}
 	s.runUntilStable()
 	fractions := s.measureLoad().bytes
-	for index, member := range s.Nodes {
-		fractions[index] /= float64(member.Record.CapacityBytes)
+	for index, clusterNode := range s.Nodes {
+		fractions[index] /= float64(clusterNode.Record.CapacityBytes)
 	}
 	assert.Less(t, getMaxDeviation(fractions), 0.10)
 	assert.False(t, hasUnderfilledNode(s.View))

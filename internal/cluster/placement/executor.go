@@ -29,8 +29,8 @@ const (
 	minCopyBytesPerSecond = 1 << 20
 	// successorCatchUpTimeout is how long the target of a leadership transfer has to catch up.
 	successorCatchUpTimeout = time.Second
-	// silentLearnerTimeout is how long a learner's node may fail to answer heartbeats.
-	silentLearnerTimeout = 3 * time.Second
+	// unresponsiveLearnerTimeout is how long a learner's node may fail to answer heartbeats.
+	unresponsiveLearnerTimeout = 3 * time.Second
 )
 
 var (
@@ -171,7 +171,7 @@ func removeLearner(ctx context.Context, replica *replication.Replica, nodeID uin
 }
 
 // addVoter adds a learner on targetNodeID, and makes it a voter once it has
-// caught up. replacedNodeID voter replaces the one on replacedNodeID, unless that is 0.
+// caught up. The new voter replaces the one on replacedNodeID, unless replacedNodeID is 0.
 // A failure may leave the learner behind, for the coordinator to remove.
 func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, generation, targetNodeID, replacedNodeID uint64) error {
 	if targetNodeID == 0 || replica.GetDescriptor().FindReplica(targetNodeID) != nil {
@@ -253,7 +253,7 @@ func waitForCatchUp(ctx context.Context, replica *replication.Replica, nodeID ui
 		switch {
 		case member.IsLive && member.MatchIndex >= requiredIndex:
 			return nil
-		case time.Since(lastLiveTime) > silentLearnerTimeout:
+		case time.Since(lastLiveTime) > unresponsiveLearnerTimeout:
 			return fmt.Errorf("node %016x does not answer", nodeID)
 		case time.Since(startTime) > timeout:
 			return fmt.Errorf("node %016x has log index %d of %d after %v", nodeID, member.MatchIndex, status.CommitIndex, timeout)

@@ -159,13 +159,13 @@ type model struct {
 func buildModel(view View) *model {
 	m := &model{nodes: map[uint64]*nodeModel{}, copysets: map[uint64]bool{}, coding: view.Coding}
 	var servingRecords []*wire.NodeRecord
-	for _, member := range view.Nodes {
-		node := m.getNode(member.Record.NodeId)
-		node.domain, node.liveness, node.availableBytes = capacity.GetFailureDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
-		node.retiredBytes, node.isSaturated = int64(member.Record.RetiredBytes), isSaturated(member)
+	for _, clusterNode := range view.Nodes {
+		node := m.getNode(clusterNode.Record.NodeId)
+		node.domain, node.liveness, node.availableBytes = capacity.GetFailureDomain(clusterNode.Record), clusterNode.Liveness, int64(clusterNode.Record.AvailableBytes)
+		node.retiredBytes, node.isSaturated = int64(clusterNode.Record.RetiredBytes), isSaturated(clusterNode)
 		node.isStraggler = slices.Contains(view.StragglerIDs, node.id)
-		if node.mode = member.GetMode(); node.isServing() {
-			m.servingNodes, servingRecords = append(m.servingNodes, node), append(servingRecords, member.Record)
+		if node.mode = clusterNode.GetMode(); node.isServing() {
+			m.servingNodes, servingRecords = append(m.servingNodes, node), append(servingRecords, clusterNode.Record)
 		}
 	}
 	m.systemVoterCount = getSystemVoterCount(servingRecords)
@@ -203,7 +203,7 @@ func buildModel(view View) *model {
 	return m
 }
 
-// getNode returns the model of nodeID. A node that the directory does not know is unreachable.
+// getNode returns the model of nodeID. A node that gossip does not know is unreachable.
 func (m *model) getNode(nodeID uint64) *nodeModel {
 	node := m.nodes[nodeID]
 	if node == nil {

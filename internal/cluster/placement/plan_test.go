@@ -230,8 +230,8 @@ func TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes(t *testing.T) {
 			}
 		}
 		s.addNodes(makeDefaultDomains(1))[0].RetiredBytes = 1 << 40
-		for _, member := range s.Nodes {
-			member.Record.AvailableBytes = availableBytes
+		for _, clusterNode := range s.Nodes {
+			clusterNode.Record.AvailableBytes = availableBytes
 		}
 		s.runUntilStable()
 		for _, descriptor := range recovered {

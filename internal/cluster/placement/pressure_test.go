@@ -13,9 +13,9 @@ import (
 
 // saturateNodes saturates the nodes below endIndex, and no others.
 func (s *simulation) saturateNodes(endIndex int) {
-	for index, member := range s.Nodes {
-		if member.Record.Pressure = nil; index < endIndex {
-			member.Record.Pressure = &wire.Pressure{Resource: wire.Pressure_NETWORK, QueueDelayNanoseconds: int64(time.Second)}
+	for index, clusterNode := range s.Nodes {
+		if clusterNode.Record.Pressure = nil; index < endIndex {
+			clusterNode.Record.Pressure = &wire.Pressure{Resource: wire.Pressure_NETWORK, QueueDelayNanoseconds: int64(time.Second)}
 		}
 	}
 }

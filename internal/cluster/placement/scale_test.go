@@ -89,7 +89,7 @@ func (c *scaleCluster) startNode(record *wire.NodeRecord, peers []*wire.NodeReco
 	var tasks sync.WaitGroup
 	tasks.Go(func() { node.gossip.Run(ctx) })
 	tasks.Go(func() {
-		RunCoordinator(ctx, CoordinatorConfig{NodeID: node.id, Directory: node.gossip, Client: client, Logger: logger})
+		RunCoordinator(ctx, CoordinatorConfig{NodeID: node.id, Gossip: node.gossip, Client: client, Logger: logger})
 	})
 	node.stop = sync.OnceFunc(func() {
 		cancel()
@@ -205,7 +205,7 @@ func (c *scaleCluster) hasChangedRoutes(view *gossip.Cache) bool {
 }
 
 func (c *scaleCluster) hasAllLiveNodes(view *gossip.Cache) bool {
-	return len(slices.DeleteFunc(view.ListNodes(), func(member gossip.Node) bool { return member.Liveness != gossip.Live })) == len(c.nodes)
+	return len(slices.DeleteFunc(view.ListNodes(), func(clusterNode gossip.Node) bool { return clusterNode.Liveness != gossip.Live })) == len(c.nodes)
 }
 
 // waitForBalance returns the time until the last action, once the coordinator has planned none for three intervals.
@@ -248,8 +248,8 @@ func TestClusterConvergesAtScale(t *testing.T) {
 		c := &scaleCluster{t: t, network: memnet.New(1), truth: truth, changedRoutes: map[uint64]*wire.Route{}}
 		c.network.SetLatency(time.Millisecond, 0)
 		var records []*wire.NodeRecord
-		for _, member := range truth.Nodes {
-			records = append(records, member.Record)
+		for _, clusterNode := range truth.Nodes {
+			records = append(records, clusterNode.Record)
 		}
 		initialHeapBytes := getHeapBytes()
 		var routes []*wire.Route

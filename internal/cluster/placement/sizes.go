@@ -18,15 +18,15 @@ const (
 
 // fetchRangeReports asks the live members for the sizes and loads of the ranges that
 // they lead. The result is parallel to members, and has nil for a node that does not answer.
-func fetchRangeReports(ctx context.Context, client *rpc.Client, members []gossip.Node) []*wire.RangeSizesResponse {
-	return concurrent.Map(members, sizeCallConcurrency, func(member gossip.Node) *wire.RangeSizesResponse {
-		if member.Liveness != gossip.Live {
+func fetchRangeReports(ctx context.Context, client *rpc.Client, clusterNodes []gossip.Node) []*wire.RangeSizesResponse {
+	return concurrent.Map(clusterNodes, sizeCallConcurrency, func(clusterNode gossip.Node) *wire.RangeSizesResponse {
+		if clusterNode.Liveness != gossip.Live {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, sizeCallTimeout)
 		defer cancel()
 		response := &wire.RangeSizesResponse{}
-		if _, err := client.Call(ctx, member.Record.Address, methodGetRangeSizes, &wire.RangeSizesRequest{}, response, nil); err != nil {
+		if _, err := client.Call(ctx, clusterNode.Record.Address, methodGetRangeSizes, &wire.RangeSizesRequest{}, response, nil); err != nil {
 			return nil
 		}
 		return response

@@ -23,13 +23,13 @@ const (
 type slownessTable map[uint64]time.Duration
 
 // recordPressure accounts for the elapsed time since the last call.
-func (t slownessTable) recordPressure(members []gossip.Node, elapsed time.Duration) {
+func (t slownessTable) recordPressure(clusterNodes []gossip.Node, elapsed time.Duration) {
 	elapsed = min(elapsed, maxObservationGap)
-	liveCount, saturatedCount := countSaturatedNodes(members)
+	liveCount, saturatedCount := countSaturatedNodes(clusterNodes)
 	hasSpareCapacity := quorum.IsMajority(liveCount-saturatedCount, liveCount)
-	for _, member := range members {
-		switch nodeID := member.Record.NodeId; {
-		case !isSaturated(member):
+	for _, clusterNode := range clusterNodes {
+		switch nodeID := clusterNode.Record.NodeId; {
+		case !isSaturated(clusterNode):
 			t[nodeID] = max(t[nodeID]-elapsed/recoveryDivisor, 0)
 		case hasSpareCapacity:
 			previousSteps := t[nodeID] / slownessStep
@@ -53,18 +53,18 @@ func (t slownessTable) getShareReductions() map[uint64]float64 {
 	return reductions
 }
 
-func countSaturatedNodes(members []gossip.Node) (liveCount, saturatedCount int) {
-	for _, member := range members {
-		if member.Liveness == gossip.Live {
+func countSaturatedNodes(clusterNodes []gossip.Node) (liveCount, saturatedCount int) {
+	for _, clusterNode := range clusterNodes {
+		if clusterNode.Liveness == gossip.Live {
 			liveCount++
 		}
-		if isSaturated(member) {
+		if isSaturated(clusterNode) {
 			saturatedCount++
 		}
 	}
 	return liveCount, saturatedCount
 }
 
-func isSaturated(member gossip.Node) bool {
-	return member.Liveness == gossip.Live && member.Record.Pressure.IsSaturated()
+func isSaturated(clusterNode gossip.Node) bool {
+	return clusterNode.Liveness == gossip.Live && clusterNode.Record.Pressure.IsSaturated()
 }

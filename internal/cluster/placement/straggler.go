@@ -30,15 +30,15 @@ type stragglerState struct {
 }
 
 // recordPressure accounts for the elapsed time since the last call.
-func (t stragglerTable) recordPressure(members []gossip.Node, elapsed time.Duration) {
+func (t stragglerTable) recordPressure(clusterNodes []gossip.Node, elapsed time.Duration) {
 	elapsed = min(elapsed, stragglerDelay/2) // One observation is no evidence of a duration.
-	liveCount, saturatedCount := countSaturatedNodes(members)
+	liveCount, saturatedCount := countSaturatedNodes(clusterNodes)
 	maxCount, stragglerCount := max(1, liveCount/stragglerDivisor), len(t.listStragglers())
-	for _, member := range members {
-		state := t[member.Record.NodeId]
+	for _, clusterNode := range clusterNodes {
+		state := t[clusterNode.Record.NodeId]
 		wasStraggler := state.remainingHold > 0
 		state.remainingHold = max(state.remainingHold-elapsed, 0)
-		isOutlier := isSaturated(member) && member.Record.Pressure.Resource == wire.Pressure_PROCESSOR && saturatedCount <= maxCount
+		isOutlier := isSaturated(clusterNode) && clusterNode.Record.Pressure.Resource == wire.Pressure_PROCESSOR && saturatedCount <= maxCount
 		if isOutlier {
 			state.saturatedDuration = min(state.saturatedDuration+elapsed, stragglerDelay)
 		} else {
@@ -51,10 +51,10 @@ func (t stragglerTable) recordPressure(members []gossip.Node, elapsed time.Durat
 		case stragglerCount < maxCount:
 			state.remainingHold, stragglerCount = stragglerHoldDuration, stragglerCount+1
 		}
-		t[member.Record.NodeId] = state
+		t[clusterNode.Record.NodeId] = state
 	}
 	maps.DeleteFunc(t, func(nodeID uint64, state stragglerState) bool {
-		return state == stragglerState{} || !slices.ContainsFunc(members, func(member gossip.Node) bool { return member.Record.NodeId == nodeID })
+		return state == stragglerState{} || !slices.ContainsFunc(clusterNodes, func(clusterNode gossip.Node) bool { return clusterNode.Record.NodeId == nodeID })
 	})
 }
 

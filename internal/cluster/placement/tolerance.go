@@ -50,9 +50,9 @@ func hasUnderfilledNode(view View) bool {
 		}
 	}
 	var nodes []*wire.NodeRecord
-	for _, member := range view.Nodes {
-		if member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING {
-			nodes = append(nodes, member.Record)
+	for _, clusterNode := range view.Nodes {
+		if clusterNode.Liveness == gossip.Live && clusterNode.GetMode() == wire.NodeMode_SERVING {
+			nodes = append(nodes, clusterNode.Record)
 		}
 	}
 	for index, share := range capacity.ComputeShares(nodes, reduceProportions(nodes, capacity.ListCapacities(nodes), view.ShareReductions), capacity.ReplicaCount) {

@@ -34,18 +34,18 @@ func collectInventory(ctx context.Context, operator *lifecycle.Operator) (*repli
 		inventories: map[uint64]*wire.Inventory{first.NodeId: first}, responderIDs: map[string]uint64{},
 	}
 	for {
-		var unasked []*wire.NodeRecord
+		var unqueriedNodes []*wire.NodeRecord
 		for _, inventory := range s.inventories {
 			for _, node := range inventory.Nodes {
 				if s.nodes[node.NodeId] == nil {
-					s.nodes[node.NodeId], unasked = node, append(unasked, node)
+					s.nodes[node.NodeId], unqueriedNodes = node, append(unqueriedNodes, node)
 				}
 			}
 		}
-		if len(unasked) == 0 {
+		if len(unqueriedNodes) == 0 {
 			return s, context.Cause(ctx)
 		}
-		inventories := concurrent.Map(unasked, concurrent.Unlimited, func(node *wire.NodeRecord) *wire.Inventory {
+		inventories := concurrent.Map(unqueriedNodes, concurrent.Unlimited, func(node *wire.NodeRecord) *wire.Inventory {
 			inventory := &wire.Inventory{}
 			if operator.CallWithTimeout(ctx, node.Address, methodGetInventory, &wire.InventoryRequest{}, inventory) != nil {
 				return nil
@@ -54,7 +54,7 @@ func collectInventory(ctx context.Context, operator *lifecycle.Operator) (*repli
 		})
 		for index, inventory := range inventories {
 			if inventory != nil {
-				s.inventories[inventory.NodeId], s.responderIDs[unasked[index].Address] = inventory, inventory.NodeId
+				s.inventories[inventory.NodeId], s.responderIDs[unqueriedNodes[index].Address] = inventory, inventory.NodeId
 			}
 		}
 	}

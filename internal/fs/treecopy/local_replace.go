@@ -106,7 +106,7 @@ func (d localDirectory) replaceOlderEntry(target targetName, temporaryName strin
 func (d localDirectory) exchangeOlderEntry(target targetName, temporaryName string) error {
 	maxModifyTime := *target.replacement.MaxModifyTime
 	exchangeEntries := func() error { return d.renameEntry(target, temporaryName, target.name, unix.RENAME_EXCHANGE) }
-	err := d.checkDispensable(target.name, maxModifyTime)
+	err := d.checkRemovable(target.name, maxModifyTime)
 	if err == nil {
 		err = exchangeEntries()
 	}
@@ -115,18 +115,18 @@ func (d localDirectory) exchangeOlderEntry(target targetName, temporaryName stri
 	} else if err != nil {
 		return err
 	}
-	if err = d.checkDispensable(temporaryName, maxModifyTime); err == nil {
+	if err = d.checkRemovable(temporaryName, maxModifyTime); err == nil {
 		return nil
 	}
 	// The copy has had the name meanwhile, and so can have been changed or replaced too.
-	if exchangeEntries() != nil || d.checkDispensable(temporaryName, maxModifyTime) != nil {
+	if exchangeEntries() != nil || d.checkRemovable(temporaryName, maxModifyTime) != nil {
 		return displacedFileError{temporaryName}
 	}
 	return err
 }
 
-// checkDispensable fails if the removal of name would lose a change after maxModifyTime, whether past or future.
-func (d localDirectory) checkDispensable(name string, maxModifyTime time.Time) error {
+// checkRemovable fails if the removal of name would lose a change after maxModifyTime, whether past or future.
+func (d localDirectory) checkRemovable(name string, maxModifyTime time.Time) error {
 	opened, err := openDescriptor(d.getChildPath(name), unix.O_NOFOLLOW)
 	if err != nil {
 		return err
@@ -191,5 +191,5 @@ func (d localDirectory) isDisplacedFile(temporaryName string) bool {
 	var seconds, nanoseconds int64
 	_, suffix, _ := strings.Cut(temporaryName, "@")
 	_, err := fmt.Sscanf("@"+suffix, timeSuffixFormat, &seconds, &nanoseconds)
-	return err == nil && d.checkDispensable(temporaryName, time.Unix(seconds, nanoseconds)) != nil
+	return err == nil && d.checkRemovable(temporaryName, time.Unix(seconds, nanoseconds)) != nil
 }

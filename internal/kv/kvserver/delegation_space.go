@@ -19,20 +19,20 @@ const (
 	grantSpaceFactor = 4
 )
 
-// delegationTally sums the buffer limits of delegations. The zero value is empty.
-type delegationTally struct {
+// delegationTotals sums the buffer limits of delegations. The zero value is empty.
+type delegationTotals struct {
 	limitsByID     map[wire.RequestKey]int64
 	limitsByClient map[uint64]int64
 	spaceBytes     int64
 }
 
 // computeAddedBytes returns the further space that the delegation id needs for bufferLimit. The holders of a client share one buffer.
-func (t *delegationTally) computeAddedBytes(id *wire.RequestID, bufferLimit int64) int64 {
+func (t *delegationTotals) computeAddedBytes(id *wire.RequestID, bufferLimit int64) int64 {
 	return recordSpaceFactor * max(min(bufferLimit-t.limitsByID[id.GetKey()], wire.MaxClientRecordBytes-t.limitsByClient[id.SenderId]), 0)
 }
 
 // raiseLimit is idempotent.
-func (t *delegationTally) raiseLimit(id *wire.RequestID, bufferLimit int64) {
+func (t *delegationTotals) raiseLimit(id *wire.RequestID, bufferLimit int64) {
 	if t.limitsByID == nil {
 		t.limitsByID, t.limitsByClient = map[wire.RequestKey]int64{}, map[uint64]int64{}
 	}
@@ -53,7 +53,7 @@ type bufferPromise struct {
 type delegationSpace struct {
 	mutex sync.Mutex
 	// tally is the last count over the node's replicas, plus promises.
-	tally delegationTally
+	tally delegationTotals
 	// promises holds the promises that the count may lack. The value is true once the proposal has applied or failed.
 	promises map[*bufferPromise]bool
 }
@@ -95,7 +95,7 @@ func (d *delegationSpace) recountDelegations(listDelegations func() []*wire.Dele
 	d.mutex.Lock()
 	maps.DeleteFunc(d.promises, func(_ *bufferPromise, isFinished bool) bool { return isFinished })
 	d.mutex.Unlock()
-	var tally delegationTally
+	var tally delegationTotals
 	for _, delegation := range listDelegations() {
 		tally.raiseLimit(delegation.GetID(), delegation.GetBufferLimit())
 	}

@@ -21,10 +21,10 @@ const (
 )
 
 // A burst of writes to a new cluster would split every data range several times, and each split costs an election.
-// A data range below youngRangeAge, or on a saturated node, may therefore grow to deferredSplitFactor times the
+// A data range below minEagerSplitAge, or on a saturated node, may therefore grow to deferredSplitFactor times the
 // configured size. It stays below the disk's capacity divided by minRangesPerDisk, so that moves can balance the disks.
 const (
-	youngRangeAge       = 5 * time.Minute
+	minEagerSplitAge    = 5 * time.Minute
 	deferredSplitFactor = 8
 	minRangesPerDisk    = 64
 )
@@ -42,7 +42,7 @@ func (m *maintenanceState) chooseDataSplitBytes(descriptor *wire.RangeDescriptor
 	if m.lastGroup != descriptor.LastGroup {
 		m.lastGroup, m.boundsTime = descriptor.LastGroup, now
 	}
-	if limits.isSaturated || now.Sub(m.boundsTime) < youngRangeAge {
+	if limits.isSaturated || now.Sub(m.boundsTime) < minEagerSplitAge {
 		return max(limits.dataSplitBytes, limits.deferredSplitBytes)
 	}
 	return limits.dataSplitBytes

@@ -13,7 +13,7 @@ func TestYoungOrSaturatedDataRangeSplitsLater(t *testing.T) {
 	var state maintenanceState
 	descriptor, limits, now := &wire.RangeDescriptor{LastGroup: wire.FirstDataGroup + 100}, sweepLimits{dataSplitBytes: 1, deferredSplitBytes: 8}, time.Now()
 	assert.EqualValues(t, 8, state.chooseDataSplitBytes(descriptor, limits, now))
-	now = now.Add(youngRangeAge)
+	now = now.Add(minEagerSplitAge)
 	assert.EqualValues(t, 1, state.chooseDataSplitBytes(descriptor, limits, now))
 	limits.isSaturated = true
 	assert.EqualValues(t, 8, state.chooseDataSplitBytes(descriptor, limits, now))

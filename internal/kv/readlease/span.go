@@ -31,8 +31,8 @@ func (s Span) overlapsSpan(other Span) bool {
 type spanState struct {
 	grants []spanGrant
 	// writes holds those between BeginSpanWrite and EndSpanWrite.
-	writes    []Span
-	coolUntil time.Duration
+	writes      []Span
+	regrantTime time.Duration
 }
 
 type spanGrant struct {
@@ -52,7 +52,7 @@ func (s *shard) getSpanState(key Key) *spanState {
 func (s *shard) dropFinishedSpans(key Key, now time.Duration) {
 	state := s.spans[key]
 	state.grants = slices.DeleteFunc(state.grants, func(g spanGrant) bool { return g.isOver(now) })
-	if len(state.grants) == 0 && len(state.writes) == 0 && state.coolUntil <= now {
+	if len(state.grants) == 0 && len(state.writes) == 0 && state.regrantTime <= now {
 		delete(s.spans, key)
 	}
 }
@@ -65,7 +65,7 @@ func (t *Table) GrantSpan(clientID uint64, span Span, expiry time.Duration) bool
 		return false
 	}
 	state := s.getSpanState(span.Key)
-	if len(state.grants) >= maxSpanGrantCount || t.clock.ReadMonotonic() < state.coolUntil || slices.ContainsFunc(state.writes, span.overlapsSpan) {
+	if len(state.grants) >= maxSpanGrantCount || t.clock.ReadMonotonic() < state.regrantTime || slices.ContainsFunc(state.writes, span.overlapsSpan) {
 		return false
 	}
 	state.grants = append(state.grants, spanGrant{grant{clientID: clientID, expiry: expiry}, span})
@@ -88,7 +88,7 @@ func (t *Table) BeginSpanWrite(ctx context.Context, spans []Span) error {
 	for _, span := range spans {
 		s := t.lockShard(span.Key)
 		state := s.spans[span.Key]
-		state.coolUntil = max(state.coolUntil, now+spanCoolingFactor*(now-startTime))
+		state.regrantTime = max(state.regrantTime, now+spanCoolingFactor*(now-startTime))
 		s.mutex.Unlock()
 	}
 	return err

@@ -16,8 +16,8 @@ const (
 	shardCount = 64
 	// maxKeysPerShard bounds the memory of the table. Further keys get no grant.
 	maxKeysPerShard = 2048
-	// coolingPeriod is how long a key that needed a recall must stay unwritten before its next grant.
-	coolingPeriod = time.Second
+	// regrantDelay is how long a key that needed a recall must stay unwritten before its next grant.
+	regrantDelay = time.Second
 )
 
 // Key is the comparable form of a key. The lease on the header of an extent map covers its extents.
@@ -55,7 +55,7 @@ type keyState struct {
 	grants []grant
 	// writerCount is the number of writes between BeginWrite and EndWrite.
 	writerCount int
-	coolUntil   time.Duration
+	regrantTime time.Duration
 }
 
 type grant struct {
@@ -99,7 +99,7 @@ func (t *Table) Grant(clientID uint64, key Key, expiry time.Duration) bool {
 	case state == nil:
 		state = &keyState{}
 		s.keys[key] = state
-	case state.writerCount > 0 || t.clock.ReadMonotonic() < state.coolUntil:
+	case state.writerCount > 0 || t.clock.ReadMonotonic() < state.regrantTime:
 		return false
 	}
 	if index, isFound := slices.BinarySearchFunc(state.grants, clientID, func(g grant, id uint64) int { return cmp.Compare(g.clientID, id) }); isFound {
@@ -159,7 +159,7 @@ func (t *Table) recallKey(writerID uint64, key Key, now time.Duration, recalled 
 		s.keys[key] = state
 	}
 	state.writerCount++
-	isContended := now < state.coolUntil
+	isContended := now < state.regrantTime
 	state.dropFinishedGrants(now)
 	for index := range state.grants {
 		if g := &state.grants[index]; g.clientID != writerID {
@@ -170,7 +170,7 @@ func (t *Table) recallKey(writerID uint64, key Key, now time.Duration, recalled 
 		}
 	}
 	if isContended {
-		state.coolUntil = now + coolingPeriod
+		state.regrantTime = now + regrantDelay
 	}
 	return recalled
 }
@@ -193,7 +193,7 @@ func (s *keyState) dropFinishedGrants(now time.Duration) {
 }
 
 func (s *keyState) isUnused(now time.Duration) bool {
-	return s.writerCount == 0 && len(s.grants) == 0 && s.coolUntil <= now
+	return s.writerCount == 0 && len(s.grants) == 0 && s.regrantTime <= now
 }
 
 // DropExpired frees the memory of finished grants and recalls.

@@ -172,13 +172,13 @@ func (r *atomicRun) describeFile(participantIndex, writerIndex int) (name string
 
 // writeFiles returns the outcomes of all participants.
 func (r *atomicRun) writeFiles(ctx context.Context) ([][]writeOutcome, error) {
-	const killedWhileStaging, killedWhileCommitting, fateCount = 1, 2, 6
-	getFate := func(index int) int { return (r.participant.Index*r.WriterCount + index) % fateCount }
+	const killedWhileStaging, killedWhileCommitting, outcomeKindCount = 1, 2, 6
+	getOutcomeKind := func(index int) int { return (r.participant.Index*r.WriterCount + index) % outcomeKindCount }
 	writers := make([]*atomicWriter, r.WriterCount)
 	startTime := time.Now()
 	// The writers outlive this phase, so they do not use its context.
 	if _, err := runWorkers(ctx, len(writers), func(_ context.Context, index int) (err error) {
-		writers[index], err = r.stageWrite(ctx, index, getFate(index) == killedWhileStaging)
+		writers[index], err = r.stageWrite(ctx, index, getOutcomeKind(index) == killedWhileStaging)
 		return err
 	}); err != nil {
 		return nil, err
@@ -190,7 +190,7 @@ func (r *atomicRun) writeFiles(ctx context.Context) ([][]writeOutcome, error) {
 	outcomes := make([]writeOutcome, len(writers))
 	_, _ = runWorkers(ctx, len(writers), func(ctx context.Context, index int) error {
 		if writer := writers[index]; writer.command.ProcessState == nil && clock.Sleep(ctx, rand.N(r.CommitWindow+1)) {
-			r.commitWrite(ctx, index, writer, getFate(index) == killedWhileCommitting)
+			r.commitWrite(ctx, index, writer, getOutcomeKind(index) == killedWhileCommitting)
 		}
 		outcomes[index] = writers[index].outcome
 		return nil

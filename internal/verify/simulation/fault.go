@@ -85,7 +85,7 @@ func (s *simulation) injectFaults() {
 	for _, kinds := range s.scenario.listInjectors() {
 		kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool { return !slices.Contains(s.scenario.Faults, kind.name) })
 		running.Go(func() {
-			for len(kinds) > 0 && clock.Sleep(s.faultPhase, drawDuration(s.scenario.FaultInterval)) && s.waitForBurst(6*s.getCommitLatency()) && s.aimAtMerge() {
+			for len(kinds) > 0 && clock.Sleep(s.faultPhase, drawDuration(s.scenario.FaultInterval)) && s.waitForBurst(6*s.getCommitLatency()) && s.waitForMerge() {
 				kind := drawElement(kinds...)
 				s.faults.count++
 				kind.inject(s)

@@ -46,8 +46,8 @@ func (s *simulation) mergeAtBoundary(boundary uint64) {
 	s.mergingReplica = nil
 }
 
-// aimAtMerge delays most faults until shortly after the freeze of a range, if one comes soon. It returns false if the fault phase is over.
-func (s *simulation) aimAtMerge() bool {
+// waitForMerge delays most faults until shortly after the freeze of a range, if one comes soon. It returns false if the fault phase is over.
+func (s *simulation) waitForMerge() bool {
 	if !s.scenario.MergesRanges || drawBool(0.25) {
 		return true
 	}

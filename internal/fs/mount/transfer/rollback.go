@@ -37,8 +37,8 @@ func (s *Service) checkTruncation(file *File, request caller.Request) (mayBeRoll
 		return false, err
 	}
 	// A staged truncation has no condition that could make a rollback harmless.
-	wouldBeStagedBlindly := lastEvent != eventTruncationProbe && file.HasTransaction()
-	if source == caller.TruncatedByKernel || lastEvent == eventFailedWrite || wouldBeStagedBlindly {
+	wouldBeStagedUnchecked := lastEvent != eventTruncationProbe && file.HasTransaction()
+	if source == caller.TruncatedByKernel || lastEvent == eventFailedWrite || wouldBeStagedUnchecked {
 		return true, fmt.Errorf("truncation to %d bytes is the rollback of an asynchronous write: %w", request.Offset, syscall.ESTALE)
 	}
 	return true, nil
