@@ -100,12 +100,20 @@ func (w *incarnationTable) contains(counter *wire.WriteCounter) bool {
 	return counter == nil || counter.Incarnation == w.first.Incarnation || counter.Value <= w.previous[counter.Incarnation].GetValue()
 }
 
+// diskVerifier keeps the replicas stopped until the peers have confirmed the node's write counter, and stores the counters of the peers.
+type diskVerifier struct {
+	host *Host
+	// confirmed is closed when the replicas start to run.
+	confirmed chan struct{}
+}
+
 // waitForDiskConfirmation returns true once every peer that shares a range has
 // reported a counter that this disk has had, or after confirmationTimeout.
 // A copy has no timeout, and also waits for its log floors. An original gets them before firstVoteTime.
-func (h *Host) waitForDiskConfirmation() bool {
+func (v *diskVerifier) waitForDiskConfirmation() bool {
+	h := v.host
 	if h.config.RequiresAllPeers {
-		h.waitForPeerConfirmation()
+		v.waitForPeerConfirmation()
 		return h.ctx.Err() == nil
 	}
 	deadline := time.Now().Add(confirmationTimeout)
@@ -118,10 +126,10 @@ func (h *Host) waitForDiskConfirmation() bool {
 	return h.ctx.Err() == nil
 }
 
-func (h *Host) loadPeerCounters() error {
-	counters, err := readCounters(h.config.Engine, peerKeyPrefix)
+func (v *diskVerifier) loadPeerCounters() error {
+	counters, err := readCounters(v.host.config.Engine, peerKeyPrefix)
 	for nodeID, counter := range counters {
-		p := h.getPeer(nodeID)
+		p := v.host.getPeer(nodeID)
 		p.counter, p.storedCounter = counter, counter
 	}
 	return err
@@ -129,17 +137,18 @@ func (h *Host) loadPeerCounters() error {
 
 // runCounterWriter stores the counters of the peers. These writes do not advance
 // the node's own counter, so two idle nodes do not keep each other writing.
-func (h *Host) runCounterWriter() {
+func (v *diskVerifier) runCounterWriter() {
+	h := v.host
 	for isLast := false; !isLast; {
 		isLast = !clock.Sleep(h.ctx, counterWriteInterval)
-		if err := h.config.Engine.WriteBatch(engine.Sync, h.writePeerCounters); err != nil {
+		if err := h.config.Engine.WriteBatch(engine.Sync, v.writePeerCounters); err != nil {
 			h.stop(fmt.Errorf("store the write counters of peers: %w", err))
 		}
 	}
 }
 
-func (h *Host) writePeerCounters(batch *engine.Batch) error {
-	for _, p := range h.listPeers() {
+func (v *diskVerifier) writePeerCounters(batch *engine.Batch) error {
+	for _, p := range v.host.listPeers() {
 		if counter := p.getCounter(); counter != p.storedCounter {
 			if err := raftlog.WriteMessage(batch, encodeCounterKey(peerKeyPrefix, p.nodeID), counter); err != nil {
 				return err

@@ -155,7 +155,7 @@ func TestCopiedDiskKeepsTheLogFloorOfAReplicaThatItPredates(t *testing.T) {
 		c.nodes[0].requiresAllPeers = true
 		c.startNode(0)
 		host := c.getProcess(0).Host
-		host.raiseLogFloors([]*wire.ReplicaPosition{{NodeId: getNodeID(1), Range: &wire.RangeDescriptor{RangeId: rangeID}, LastTerm: 2, LastIndex: 3}})
+		host.logFloors.raiseFloors([]*wire.ReplicaPosition{{NodeId: getNodeID(1), Range: &wire.RangeDescriptor{RangeId: rangeID}, LastTerm: 2, LastIndex: 3}})
 		c.startNode(1)
 		c.startNode(2)
 		c.waitUntil("node 0 has caught up", func() bool { return isClosed(host.LogsCaughtUp()) })

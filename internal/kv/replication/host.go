@@ -52,18 +52,15 @@ type Host struct {
 	peerMutex sync.RWMutex
 	peers     map[uint64]*peer
 
-	// diskConfirmed is closed when the replicas start to run.
-	diskConfirmed chan struct{}
-	// logFloors is replaced as the peers answer. It is nil while no floor applies.
-	logFloors    atomic.Pointer[logFloors]
-	logsCaughtUp chan struct{}
+	diskVerifier diskVerifier
+	logFloors    logFloorTracker
+	linkProber   linkProber
 	// firstVoteTime is when the promises of the previous incarnation have expired.
 	firstVoteTime time.Duration
 	// avoidsLeadership is true while the clock is skewed or the disk or the link is slow.
 	avoidsLeadership      atomic.Bool
 	isStalled             atomic.Bool
 	syncMonitor           liveness.SyncMonitor
-	linkMonitor           liveness.LinkMonitor
 	transferLimiter       transferLimiter
 	slowAppends           clock.TransferProgress
 	wonElectionCount      atomic.Uint64
@@ -100,15 +97,15 @@ func Open(config Config) (*Host, error) {
 		transferLimiter: newTransferLimiter(),
 		incarnations:    incarnations,
 		peers:           map[uint64]*peer{},
-		diskConfirmed:   make(chan struct{}),
-		logsCaughtUp:    make(chan struct{}),
 		proposalBudget:  semaphore.NewWeighted(maxProposalBytes),
 	}
 	if incarnations.hasPreviousIncarnation() {
 		h.firstVoteTime = h.readClock() + liveness.Duration
 	}
 	h.raftSnapshotSender, h.raftSnapshotReceiver = newRaftSnapshotSender(h), newRaftSnapshotReceiver(h)
-	h.merger.host = h
+	h.merger.host, h.linkProber.host = h, h
+	h.diskVerifier = diskVerifier{host: h, confirmed: make(chan struct{})}
+	h.logFloors = logFloorTracker{host: h, caughtUp: make(chan struct{})}
 	h.tasks, h.ctx = concurrent.NewGroup()
 	h.logWriter = startLogWriter(h)
 	if err := h.loadRecords(records); err != nil {
@@ -125,10 +122,10 @@ func Open(config Config) (*Host, error) {
 	rpc.Handle(config.Server, methodConfirmDescriptor, h.merger.handleConfirmation)
 	rpc.Handle(config.Server, methodProbeLink, handleLinkProbe)
 	h.tasks.StartTask(h.runHeartbeats)
-	h.tasks.StartTask(h.runLinkProbes)
-	h.tasks.StartTask(h.runLoadSampler)
-	h.tasks.StartTask(h.runCounterWriter)
-	h.tasks.StartTask(h.runLogFloors)
+	h.tasks.StartTask(h.linkProber.runLinkProbes)
+	h.tasks.StartTask(h.linkProber.runLoadSampler)
+	h.tasks.StartTask(h.diskVerifier.runCounterWriter)
+	h.tasks.StartTask(h.logFloors.trackFloors)
 	h.tasks.StartTask(h.runRetention)
 	h.tasks.StartTask(h.runReplicas)
 	return h, nil
@@ -146,8 +143,8 @@ func (h *Host) Close() {
 
 // runReplicas returns when the host has stopped and has failed the pending requests.
 func (h *Host) runReplicas() {
-	if h.waitForDiskConfirmation() {
-		close(h.diskConfirmed)
+	if h.diskVerifier.waitForDiskConfirmation() {
+		close(h.diskVerifier.confirmed)
 		h.announceStart()
 		h.scheduler.run(h.ctx)
 		h.shutDownReplicas()
@@ -167,11 +164,11 @@ func (h *Host) shutDownReplicas() {
 // DiskConfirmed returns a channel that is closed once the peers have confirmed
 // the write counter and the replicas run.
 func (h *Host) DiskConfirmed() <-chan struct{} {
-	return h.diskConfirmed
+	return h.diskVerifier.confirmed
 }
 
 func (h *Host) isRunning() bool {
-	return isClosed(h.diskConfirmed) && h.ctx.Err() == nil
+	return isClosed(h.diskVerifier.confirmed) && h.ctx.Err() == nil
 }
 
 func isClosed(channel <-chan struct{}) bool {

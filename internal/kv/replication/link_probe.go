@@ -38,18 +38,25 @@ func handleLinkProbe(_ context.Context, probe *wire.LinkProbe, _ *buffer.Buffer)
 	return newLinkProbe(len(probe.Padding) > 0), nil, nil
 }
 
-func (h *Host) runLinkProbes() {
-	for delay, isPadded := h.linkMonitor.PlanProbe(); clock.Sleep(h.ctx, delay); delay, isPadded = h.linkMonitor.PlanProbe() {
-		h.linkMonitor.BeginProbe(h.readClock())
-		roundTrip := h.measureRoundTrip(isPadded)
-		h.linkMonitor.RecordProbe(roundTrip, h.listPeerRoundTrips(), h.readClock())
+// linkProber gives monitor the node's round trips and load, from which monitor decides whether the node's link is slow.
+type linkProber struct {
+	host    *Host
+	monitor liveness.LinkMonitor
+}
+
+func (l *linkProber) runLinkProbes() {
+	h := l.host
+	for delay, isPadded := l.monitor.PlanProbe(); clock.Sleep(h.ctx, delay); delay, isPadded = l.monitor.PlanProbe() {
+		l.monitor.BeginProbe(h.readClock())
+		roundTrip := l.measureRoundTrip(isPadded)
+		l.monitor.RecordProbe(roundTrip, l.listPeerRoundTrips(), h.readClock())
 	}
 }
 
 // listPeerRoundTrips returns the round trip that each live peer reports, or 0 for one that avoids leadership.
-func (h *Host) listPeerRoundTrips() (roundTrips []time.Duration) {
-	for _, p := range h.listLivePeers() {
-		roundTrip := h.linkMonitor.InterpretReport(time.Duration(p.roundTrip.Load()), getMinSendTime(*p.state.Load()))
+func (l *linkProber) listPeerRoundTrips() (roundTrips []time.Duration) {
+	for _, p := range l.host.listLivePeers() {
+		roundTrip := l.monitor.InterpretReport(time.Duration(p.roundTrip.Load()), getMinSendTime(*p.state.Load()))
 		if p.avoidsLeadership.Load() {
 			roundTrip = 0
 		}
@@ -63,7 +70,8 @@ func (h *Host) listLivePeers() []*peer {
 }
 
 // measureRoundTrip returns the time within which half of some random live peers answer, or 0 if too few can be called.
-func (h *Host) measureRoundTrip(isPadded bool) time.Duration {
+func (l *linkProber) measureRoundTrip(isPadded bool) time.Duration {
+	h := l.host
 	peers := h.listLivePeers()
 	if len(peers) < minProbedPeerCount {
 		return 0

@@ -9,7 +9,8 @@ import (
 )
 
 // runLoadSampler lets the monitors of the disk and the link separate queueing from service time.
-func (h *Host) runLoadSampler() {
+func (l *linkProber) runLoadSampler() {
+	h := l.host
 	for startTime := time.Now(); clock.Sleep(h.ctx, liveness.TickInterval); startTime = time.Now() {
 		runtime.Gosched() // A timer bypasses the run queue, in which syncs and probes wait.
 		sample := liveness.LoadSample{
@@ -17,13 +18,13 @@ func (h *Host) runLoadSampler() {
 		}
 		h.syncMonitor.RecordLoad(sample)
 		sample.ByteCount = h.config.Server.CountTransferredBytes() + h.config.Client.CountTransferredBytes()
-		sample.HeartbeatRoundTrip = h.getMinHeartbeatRoundTrip()
-		h.linkMonitor.RecordLoad(sample)
+		sample.HeartbeatRoundTrip = l.getMinHeartbeatRoundTrip()
+		l.monitor.RecordLoad(sample)
 	}
 }
 
-func (h *Host) getMinHeartbeatRoundTrip() (minRoundTrip time.Duration) {
-	for index, p := range h.listLivePeers() {
+func (l *linkProber) getMinHeartbeatRoundTrip() (minRoundTrip time.Duration) {
+	for index, p := range l.host.listLivePeers() {
 		if roundTrip := time.Duration(p.heartbeatRoundTrip.Load()); index == 0 || roundTrip < minRoundTrip {
 			minRoundTrip = roundTrip
 		}

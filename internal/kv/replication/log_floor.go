@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,17 +42,26 @@ func isBelowPosition(term, index uint64, position *wire.ReplicaPosition) bool {
 	return cmp.Or(cmp.Compare(term, position.GetLastTerm()), cmp.Compare(index, position.GetLastIndex())) < 0
 }
 
-func (h *Host) raiseLogFloors(positions []*wire.ReplicaPosition) {
+// logFloorTracker holds the logFloors of a node from its start until its logs have reached them.
+type logFloorTracker struct {
+	host *Host
+	// floors is replaced as the peers answer. It is nil while no floor applies.
+	floors atomic.Pointer[logFloors]
+	// caughtUp is the channel of Host.LogsCaughtUp.
+	caughtUp chan struct{}
+}
+
+func (t *logFloorTracker) raiseFloors(positions []*wire.ReplicaPosition) {
 	// A merge has deleted the peer's logs of the former ranges. Their replicas wait for its snapshot instead.
 	for _, position := range slices.Clone(positions) {
-		for _, r := range h.replicas.listOverlapping(position.Range) {
+		for _, r := range t.host.replicas.listOverlapping(position.Range) {
 			if former := r.GetDescriptor(); position.Range.ProvesMergeOf(former) && !position.LacksRows {
 				positions = append(positions, &wire.ReplicaPosition{NodeId: position.NodeId, Range: former, LastTerm: math.MaxUint64})
 			}
 		}
 	}
 	for {
-		previous, floors := h.logFloors.Load(), logFloors{}
+		previous, floors := t.floors.Load(), logFloors{}
 		if previous != nil {
 			maps.Copy(floors, *previous)
 		}
@@ -60,7 +70,7 @@ func (h *Host) raiseLogFloors(positions []*wire.ReplicaPosition) {
 				floors[position.Range.GetRangeId()] = position
 			}
 		}
-		if h.logFloors.CompareAndSwap(previous, &floors) {
+		if t.floors.CompareAndSwap(previous, &floors) {
 			return
 		}
 	}
@@ -108,7 +118,7 @@ func (h *Host) fetchPositions(ctx context.Context, p *peer) {
 	}
 	for {
 		if positions, err := h.FetchSharedPositions(ctx, p.nodeID); err == nil {
-			h.raiseLogFloors(positions)
+			h.logFloors.raiseFloors(positions)
 			p.hasReportedPositions.Store(true)
 			return
 		}
@@ -118,15 +128,16 @@ func (h *Host) fetchPositions(ctx context.Context, p *peer) {
 	}
 }
 
-// runLogFloors collects the floors. It drops them once every replica has reached
+// trackFloors collects the floors. It drops them once every replica has reached
 // its own, or after logFloorTimeout unless Config.RequiresAllPeers.
-func (h *Host) runLogFloors() {
+func (t *logFloorTracker) trackFloors() {
+	h := t.host
 	ctx, cancel := context.WithTimeout(h.ctx, logFloorTimeout)
 	defer cancel()
 	if h.config.RequiresAllPeers {
 		ctx = h.ctx
 		select {
-		case <-h.diskConfirmed: // waitForPeerConfirmation has collected them.
+		case <-h.diskVerifier.confirmed: // waitForPeerConfirmation has collected them.
 		case <-ctx.Done():
 		}
 	} else {
@@ -139,7 +150,7 @@ func (h *Host) runLogFloors() {
 		fetches.Wait()
 	}
 	unreached := logFloors{}
-	if floors := h.logFloors.Load(); floors != nil {
+	if floors := t.floors.Load(); floors != nil {
 		maps.Copy(unreached, *floors)
 	}
 	isBelowFloor := func(r *Replica) bool {
@@ -161,23 +172,23 @@ func (h *Host) runLogFloors() {
 	}
 	if h.config.RequiresAllPeers && len(unreached) > 0 {
 		// The copy predates these replicas. They may never be created again, so nothing waits for them.
-		h.logFloors.Store(&unreached)
+		t.floors.Store(&unreached)
 	} else {
-		h.logFloors.Store(nil)
+		t.floors.Store(nil)
 	}
-	close(h.logsCaughtUp)
+	close(t.caughtUp)
 }
 
 // LogsCaughtUp returns a channel that is closed once the initialized replicas vote by their own logs.
 // With Config.RequiresAllPeers, these then have every entry that the node can have acknowledged before this start.
 func (h *Host) LogsCaughtUp() <-chan struct{} {
-	return h.logsCaughtUp
+	return h.logFloors.caughtUp
 }
 
 // findUnreachedFloor returns nil if the replica may vote by its own log. On an
 // original disk, a floor binds only while the heartbeats of its node arrive.
 func (r *Replica) findUnreachedFloor() *wire.ReplicaPosition {
-	floors := r.host.logFloors.Load()
+	floors := r.host.logFloors.floors.Load()
 	if floors == nil {
 		return nil
 	}

@@ -171,12 +171,12 @@ func (h *Host) tickPeers() {
 	}
 	h.updateWallClock()
 	health := h.GetNodeHealth()
-	isUnhealthy := health.IsClockSkewed || health.IsDiskSlow || h.linkMonitor.IsSlow()
+	isUnhealthy := health.IsClockSkewed || health.IsDiskSlow || h.linkProber.monitor.IsSlow()
 	avoidsLeadership := isUnhealthy || h.config.IsDrained != nil && h.config.IsDrained()
 	if wasAvoiding := h.avoidsLeadership.Swap(avoidsLeadership); avoidsLeadership && !wasAvoiding {
 		if isUnhealthy {
 			h.logger.Warn("wall clock, sync latency or round trip is far from that of the peers; transferring leadership",
-				"clock_offset", health.ClockOffset, "sync_latency", health.SyncLatency, "round_trip", h.linkMonitor.GetRoundTrip())
+				"clock_offset", health.ClockOffset, "sync_latency", health.SyncLatency, "round_trip", h.linkProber.monitor.GetRoundTrip())
 		}
 		for _, replica := range h.ListReplicas() {
 			replica.mailbox.post(func(inbox *inbox) { inbox.hasPeerChange = true })
@@ -234,7 +234,7 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 		RequestsHeartbeats: len(p.replicas) > 0,
 		ReceiverCounter:    p.counter,
 		SyncLatency:        int64(h.syncMonitor.GetLatency(now)),
-		RoundTrip:          int64(h.linkMonitor.GetRoundTrip()),
+		RoundTrip:          int64(h.linkProber.monitor.GetRoundTrip()),
 		WallTime:           h.config.Clock.ReadWall(),
 		TimestampOffset:    h.config.WallClock.GetTimestampOffset(),
 		AvoidsLeadership:   h.avoidsLeadership.Load(),

@@ -15,7 +15,8 @@ import (
 // The peers of the stored descriptors suffice. So do the current ones, which matters if one of the former has left for good:
 // the change that removed it was committed either by this node, whose counter the new voters then saw, or by
 // a majority of the others, one of which passed on every entry.
-func (h *Host) waitForPeerConfirmation() {
+func (v *diskVerifier) waitForPeerConfirmation() {
+	h := v.host
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	ctx, cancel := context.WithCancel(h.ctx)
@@ -26,7 +27,7 @@ func (h *Host) waitForPeerConfirmation() {
 		return !p.hasReportedPositions.Load() && (h.config.HasLeftBeforeCopy == nil || !h.config.HasLeftBeforeCopy(p.nodeID))
 	}
 	for {
-		current := h.listCurrentPeers()
+		current := v.listCurrentPeers()
 		for _, p := range slices.Concat(stored, current) {
 			if !isFetching[p] {
 				isFetching[p] = true
@@ -40,12 +41,13 @@ func (h *Host) waitForPeerConfirmation() {
 }
 
 // listCurrentPeers returns the other members of the newest known descriptors of the local replicas, if they exchange heartbeats with this node.
-func (h *Host) listCurrentPeers() (peers []*peer) {
+func (v *diskVerifier) listCurrentPeers() (peers []*peer) {
+	h := v.host
 	isListed := map[uint64]bool{h.config.NodeID: true}
 	for _, replica := range h.ListReplicas() {
 		local := replica.GetDescriptor()
 		for group, isLast := local.FirstGroup, false; !isLast; {
-			newest := h.findNewestDescriptor(local, group)
+			newest := v.findNewestDescriptor(local, group)
 			for _, member := range newest.Replicas {
 				isPeer := local.FindReplica(member.NodeId) != nil || isVoter(member) && newest.FindReplica(h.config.NodeID) != nil
 				if isPeer && !isListed[member.NodeId] {
@@ -59,9 +61,9 @@ func (h *Host) listCurrentPeers() (peers []*peer) {
 }
 
 // findNewestDescriptor returns local, or a later descriptor of group. A recovered range says nothing about the entries of local.
-func (h *Host) findNewestDescriptor(local *wire.RangeDescriptor, group uint64) *wire.RangeDescriptor {
-	if h.config.FindRoute != nil {
-		if known := h.config.FindRoute(group).GetRange(); known.GetGeneration() > local.Generation && known.GetRecoveryNumber() == local.GetRecoveryNumber() {
+func (v *diskVerifier) findNewestDescriptor(local *wire.RangeDescriptor, group uint64) *wire.RangeDescriptor {
+	if v.host.config.FindRoute != nil {
+		if known := v.host.config.FindRoute(group).GetRange(); known.GetGeneration() > local.Generation && known.GetRecoveryNumber() == local.GetRecoveryNumber() {
 			return known
 		}
 	}

@@ -139,7 +139,7 @@ func readReplicaRecords(db *engine.Engine) (map[uint64]*storedReplica, error) {
 
 // loadRecords creates the peers and the replicas that the engine holds.
 func (h *Host) loadRecords(records map[uint64]*storedReplica) error {
-	if err := h.loadPeerCounters(); err != nil {
+	if err := h.diskVerifier.loadPeerCounters(); err != nil {
 		return err
 	}
 	logs, err := h.logs.LoadLogs()

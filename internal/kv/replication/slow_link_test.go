@@ -37,7 +37,7 @@ func TestLeaderThatAloneFillsAHealthyLinkKeepsItsLeadership(t *testing.T) {
 			c.queueLargeEntry(leader, 1)
 			time.Sleep(900 * time.Millisecond)
 		}
-		require.GreaterOrEqual(t, leader.host.linkMonitor.GetRoundTrip(), 200*time.Millisecond)
+		require.GreaterOrEqual(t, leader.host.linkProber.monitor.GetRoundTrip(), 200*time.Millisecond)
 		assert.False(t, leader.host.AvoidsLeadership())
 		assert.Equal(t, term, leader.GetLeaderTerm())
 	})

@@ -126,7 +126,7 @@ func (l *leaderState) maintainTransfer(now time.Duration) {
 	switch {
 	case hasFailed && current.hasSentTimeoutNow:
 		r.stepDown() // Only a new term can have a lease.
-	case hasFailed && r.host.linkMonitor.IsSlow() && r.GetDescriptor().HasMajority(r.host.isOtherMemberLive):
+	case hasFailed && r.host.linkProber.monitor.IsSlow() && r.GetDescriptor().HasMajority(r.host.isOtherMemberLive):
 		l.leaveElectionToOthers() // The entries are queued on the slow link. An election needs none of them.
 	case hasFailed:
 		r.lease.updateLeadership(func(next *leadership) { next.transfer = nil })

@@ -3,9 +3,9 @@ package replication
 // IsVoting is false from the start until the peers have confirmed the disk. For a copied
 // disk, it stays false until the logs have every entry that the node can have acknowledged.
 func (h *Host) IsVoting() bool {
-	start := h.diskConfirmed
+	start := h.diskVerifier.confirmed
 	if h.config.RequiresAllPeers {
-		start = h.logsCaughtUp
+		start = h.logFloors.caughtUp
 	}
 	select {
 	case <-start:
