@@ -63,14 +63,14 @@ func (f slowFile) SyncData() error {
 }
 
 // injectReadErrors implements faultState.unreadableIndexes.
-func (s *simulation) injectReadErrors(disk vfs.FS, nodeIndex int) vfs.FS {
+func (f *faultInjector) injectReadErrors(disk vfs.FS, nodeIndex int) vfs.FS {
 	return errorfs.Wrap(disk, func(operation errorfs.Op) error {
-		if operation.Kind != errorfs.OpFileReadAt || !strings.Contains(operation.Path, ".sst") || !slices.Contains(s.faults.damagedIndexes, nodeIndex) {
+		if operation.Kind != errorfs.OpFileReadAt || !strings.Contains(operation.Path, ".sst") || !slices.Contains(f.damagedIndexes, nodeIndex) {
 			return nil
 		}
 		// Pebble repeats a failed read without a delay until it is closed, which would stop virtual time.
 		time.Sleep(time.Millisecond)
-		if slices.Contains(s.faults.unreadableIndexes, nodeIndex) {
+		if slices.Contains(f.unreadableIndexes, nodeIndex) {
 			return syscall.EIO
 		}
 		return nil
@@ -82,33 +82,34 @@ type diskStall struct {
 	ended     chan struct{}
 }
 
-func (s *simulation) waitForDisk(nodeIndex int) {
-	time.Sleep(s.scenario.SyncLatency/4 + rand.N(s.scenario.SyncLatency) + s.faults.addedSyncLatencies[nodeIndex])
-	if stall := s.faults.stalledDisk; stall != nil && stall.nodeIndex == nodeIndex {
+func (f *faultInjector) waitForDisk(nodeIndex int) {
+	time.Sleep(f.simulation.scenario.SyncLatency/4 + rand.N(f.simulation.scenario.SyncLatency) + f.addedSyncLatencies[nodeIndex])
+	if stall := f.stalledDisk; stall != nil && stall.nodeIndex == nodeIndex {
 		<-stall.ended
 	}
 }
 
-func (s *simulation) stallDisk() {
-	stall := &diskStall{nodeIndex: rand.IntN(s.cluster.CountNodes()), ended: make(chan struct{})}
-	s.runOutage(func() {
-		s.recordEvent("fault: stall the disk of node%d", stall.nodeIndex)
-		s.faults.stalledDisk = stall
+func (f *faultInjector) stallDisk() {
+	stall := &diskStall{nodeIndex: rand.IntN(f.simulation.cluster.CountNodes()), ended: make(chan struct{})}
+	f.runOutage(func() {
+		f.simulation.recordEvent("fault: stall the disk of node%d", stall.nodeIndex)
+		f.stalledDisk = stall
 	}, func() {
-		s.faults.stalledDisk = nil
+		f.stalledDisk = nil
 		close(stall.ended)
 	})
 }
 
 // fullDiskFault changes only the space that disks report, so nodes refuse writes, and the disks still accept them.
-var fullDiskFault = faultKind{"fill-disks", func(s *simulation) {
+var fullDiskFault = faultKind{"fill-disks", func(f *faultInjector) {
+	s := f.simulation
 	const totalBytes, reserveBytes = 16 << 30, 1 << 30
-	s.runOutage(func() {
-		s.faults.fullUsages = map[int]*vfs.DiskUsage{}
+	f.runOutage(func() {
+		f.fullUsages = map[int]*vfs.DiskUsage{}
 		for _, index := range drawSubset(0.3, rand.Perm(s.cluster.CountNodes())...) {
 			availableBytes := drawElement[uint64](0, reserveBytes*3/4)
 			s.recordEvent("fault: the disk of node%d has %d bytes available", index, availableBytes)
-			s.faults.fullUsages[index] = &vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: availableBytes, UsedBytes: totalBytes - availableBytes}
+			f.fullUsages[index] = &vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: availableBytes, UsedBytes: totalBytes - availableBytes}
 		}
-	}, func() { s.faults.fullUsages = nil })
+	}, func() { f.fullUsages = nil })
 }}

@@ -23,32 +23,34 @@ const (
 // faultKind is a fault whose function returns when it has ended.
 type faultKind struct {
 	name   string
-	inject func(*simulation)
+	inject func(*faultInjector)
 }
 
 // injectors run concurrently, and each injects the faults of its list one at a time.
 var injectors = [][]faultKind{
-	{{"partition", (*simulation).partitionNetwork}, {"one-way-partition", (*simulation).blockLinks}, {"isolate-leader", (*simulation).isolateLeader},
-		{"isolate-client", (*simulation).isolateClient}, {"reset-connections", (*simulation).resetConnections}},
-	{{"lose-messages", (*simulation).loseMessages}, {"delay-messages", (*simulation).delayMessages},
-		{"duplicate-messages", (*simulation).duplicateMessages}, {"mixed-message-faults", (*simulation).mixMessageFaults}},
-	{{"crash-one", (*simulation).crashOneNode}, {"crash-several", (*simulation).crashSeveralNodes}, {"crash-all", (*simulation).crashAllNodes},
-		{"restart-last-follower", (*simulation).restartLastFollower}, restartFault,
-		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {"corrupt-payload", (*simulation).corruptPayloads},
-		{"flip-engine-bits", (*simulation).flipEngineBits}, {"lose-tables", (*simulation).loseTables}, {"fail-table-reads", (*simulation).failTableReads}},
-	{{"stall-disk", (*simulation).stallDisk}, {"stall-goroutines", (*simulation).stallGoroutines}, {"stall-leader", (*simulation).stallLeader},
-		{"pause-node", (*simulation).pauseNode}, {"pause-client", (*simulation).pauseClient}},
-	{{"clock-jump", (*simulation).stepClock}},
-	{{"clock-drift", (*simulation).driftClocks}},
-	{{"crash-client", (*simulation).crashClient}},
+	{{"partition", (*faultInjector).partitionNetwork}, {"one-way-partition", (*faultInjector).blockLinks}, {"isolate-leader", (*faultInjector).isolateLeader},
+		{"isolate-client", (*faultInjector).isolateClient}, {"reset-connections", (*faultInjector).resetConnections}},
+	{{"lose-messages", (*faultInjector).loseMessages}, {"delay-messages", (*faultInjector).delayMessages},
+		{"duplicate-messages", (*faultInjector).duplicateMessages}, {"mixed-message-faults", (*faultInjector).mixMessageFaults}},
+	{{"crash-one", (*faultInjector).crashOneNode}, {"crash-several", (*faultInjector).crashSeveralNodes}, {"crash-all", (*faultInjector).crashAllNodes},
+		{"restart-last-follower", (*faultInjector).restartLastFollower}, restartFault,
+		{"wipe-disk", (*faultInjector).wipeDisk}, {"restore-disk", (*faultInjector).restoreDisk}, {"corrupt-payload", (*faultInjector).corruptPayloads},
+		{"flip-engine-bits", (*faultInjector).flipEngineBits}, {"lose-tables", (*faultInjector).loseTables}, {"fail-table-reads", (*faultInjector).failTableReads}},
+	{{"stall-disk", (*faultInjector).stallDisk}, {"stall-goroutines", (*faultInjector).stallGoroutines}, {"stall-leader", (*faultInjector).stallLeader},
+		{"pause-node", (*faultInjector).pauseNode}, {"pause-client", (*faultInjector).pauseClient}},
+	{{"clock-jump", (*faultInjector).stepClock}},
+	{{"clock-drift", (*faultInjector).driftClocks}},
+	{{"crash-client", (*faultInjector).crashClient}},
 	rangeFaults,
 	modeFaults,
 	{repairFault},
 	{fullDiskFault},
 }
 
-type faultState struct {
-	count int
+// faultInjector injects the faults of one run, and holds their state.
+type faultInjector struct {
+	simulation *simulation
+	count      int
 	// quietLock is held for reading during each fault that can keep nodes from
 	// hearing each other, and for writing while a node returns with an old disk.
 	quietLock sync.RWMutex
@@ -79,16 +81,17 @@ type faultState struct {
 }
 
 // injectFaults returns when the fault phase and every fault have ended.
-func (s *simulation) injectFaults() {
-	s.faults.victimIndex, s.faults.restartRequested = rand.IntN(s.scenario.NodeCount), map[int]chan struct{}{}
+func (f *faultInjector) injectFaults() {
+	s := f.simulation
+	f.victimIndex, f.restartRequested = rand.IntN(s.scenario.NodeCount), map[int]chan struct{}{}
 	var running sync.WaitGroup
 	for _, kinds := range s.scenario.listInjectors() {
 		kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool { return !slices.Contains(s.scenario.Faults, kind.name) })
 		running.Go(func() {
-			for len(kinds) > 0 && clock.Sleep(s.faultPhase, drawDuration(s.scenario.FaultInterval)) && s.waitForBurst(6*s.getCommitLatency()) && s.waitForMerge() {
+			for len(kinds) > 0 && clock.Sleep(s.faultPhase, drawDuration(s.scenario.FaultInterval)) && s.waitForBurst(6*s.getCommitLatency()) && f.waitForMerge() {
 				kind := drawElement(kinds...)
-				s.faults.count++
-				kind.inject(s)
+				f.count++
+				kind.inject(f)
 				s.recordEvent("fault %s has ended", kind.name)
 			}
 		})
@@ -97,20 +100,20 @@ func (s *simulation) injectFaults() {
 }
 
 // waitForOutage lets an outage last. Only a long one continues after the fault phase.
-func (s *simulation) waitForOutage() {
+func (f *faultInjector) waitForOutage() {
 	if drawBool(0.1) {
 		time.Sleep(rand.N(maxLongOutageDuration))
 	} else {
-		clock.Sleep(s.faultPhase, drawDuration(maxOutageDuration))
+		clock.Sleep(f.simulation.faultPhase, drawDuration(maxOutageDuration))
 	}
 }
 
 // runOutage calls begin, waits, and calls end.
-func (s *simulation) runOutage(begin, end func()) {
-	s.faults.quietLock.RLock()
-	defer s.faults.quietLock.RUnlock()
+func (f *faultInjector) runOutage(begin, end func()) {
+	f.quietLock.RLock()
+	defer f.quietLock.RUnlock()
 	begin()
-	s.waitForOutage()
+	f.waitForOutage()
 	end()
 }
 
@@ -126,29 +129,32 @@ func (s *simulation) listEndpointNames() []string {
 }
 
 // separateEndpoints cuts side off from the other nodes, and from the other clients unless those reach both sides.
-func (s *simulation) separateEndpoints(side []string) {
+func (f *faultInjector) separateEndpoints(side []string) {
+	s := f.simulation
 	others := drawElement(s.cluster.ListAddresses(), s.listEndpointNames())
-	s.runOutage(func() { s.partitionEndpoints(side, others) }, s.cluster.Heal)
+	f.runOutage(func() { f.partitionEndpoints(side, others) }, s.cluster.Heal)
 }
 
-func (s *simulation) partitionEndpoints(side, others []string) {
+func (f *faultInjector) partitionEndpoints(side, others []string) {
 	others = slices.DeleteFunc(others, func(name string) bool { return slices.Contains(side, name) })
-	s.recordEvent("fault: partition %v from %v", side, others)
-	s.cluster.Network.Partition(side, others)
+	f.simulation.recordEvent("fault: partition %v from %v", side, others)
+	f.simulation.cluster.Network.Partition(side, others)
 }
 
-func (s *simulation) partitionNetwork() {
-	s.separateEndpoints(drawSubset(0.4, s.listEndpointNames()...))
+func (f *faultInjector) partitionNetwork() {
+	f.separateEndpoints(drawSubset(0.4, f.simulation.listEndpointNames()...))
 }
 
 // isolateLeader leaves a client with the deposed leader, which must not answer it from stale state.
-func (s *simulation) isolateLeader() {
+func (f *faultInjector) isolateLeader() {
+	s := f.simulation
 	_, leaderIndex := s.cluster.FindLeader(s.drawInode())
-	s.separateEndpoints([]string{s.cluster.GetNodeName(leaderIndex), drawElement(s.listClientNames()...)})
+	f.separateEndpoints([]string{s.cluster.GetNodeName(leaderIndex), drawElement(s.listClientNames()...)})
 }
 
-func (s *simulation) blockLinks() {
-	s.runOutage(func() {
+func (f *faultInjector) blockLinks() {
+	s := f.simulation
+	f.runOutage(func() {
 		for _, source := range drawSubset(0.3, s.listEndpointNames()...) {
 			for _, destination := range drawSubset(0.5, s.listEndpointNames()...) {
 				s.cluster.Network.Block(source, destination)
@@ -166,7 +172,8 @@ func (s *simulation) drawClient() *client {
 	return drawElement(s.clients...)
 }
 
-func (s *simulation) isolateClient() {
+func (f *faultInjector) isolateClient() {
+	s := f.simulation
 	name := s.drawClient().Name
 	s.recordEvent("fault: isolate %s", name)
 	s.cluster.Network.Isolate(name)
@@ -174,71 +181,75 @@ func (s *simulation) isolateClient() {
 	s.cluster.Heal()
 }
 
-func (s *simulation) resetConnections() {
-	s.faults.quietLock.RLock()
-	defer s.faults.quietLock.RUnlock()
+func (f *faultInjector) resetConnections() {
+	s := f.simulation
+	f.quietLock.RLock()
+	defer f.quietLock.RUnlock()
 	name := drawElement(s.listEndpointNames()...)
 	s.recordEvent("fault: reset the connections of %s", name)
 	s.cluster.Network.ResetConnections(name)
 }
 
 // stallGoroutines delays random goroutines of all processes, as an overloaded machine does.
-func (s *simulation) stallGoroutines() {
+func (f *faultInjector) stallGoroutines() {
 	period := drawElement[uint64](300, 3000)
-	s.runOutage(func() {
-		s.recordEvent("fault: one in %d mutex acquisitions stalls", period)
-		s.scheduler.SetStalls(0, period, maxStallDuration.Nanoseconds())
-	}, s.endStalls)
+	f.runOutage(func() {
+		f.simulation.recordEvent("fault: one in %d mutex acquisitions stalls", period)
+		f.simulation.scheduler.SetStalls(0, period, maxStallDuration.Nanoseconds())
+	}, f.endStalls)
 }
 
-func (s *simulation) endStalls() {
-	s.scheduler.SetStalls(0, 0, 0)
+func (f *faultInjector) endStalls() {
+	f.simulation.scheduler.SetStalls(0, 0, 0)
 	time.Sleep(maxStallDuration)
 }
 
 // stallLeader cuts a leader off from the other nodes, and makes it slow to notice.
-func (s *simulation) stallLeader() {
-	s.faults.quietLock.RLock()
-	defer s.faults.quietLock.RUnlock()
+func (f *faultInjector) stallLeader() {
+	s := f.simulation
+	f.quietLock.RLock()
+	defer f.quietLock.RUnlock()
 	_, index := s.cluster.FindLeader(s.drawInode())
 	s.recordEvent("fault: stall and isolate node%d", index)
 	s.scheduler.SetStalls(getNodeProcess(index), drawElement[uint64](30, 100, 300), maxStallDuration.Nanoseconds())
-	s.partitionEndpoints([]string{s.cluster.GetNodeName(index), drawElement(s.listClientNames()...)}, s.listEndpointNames())
+	f.partitionEndpoints([]string{s.cluster.GetNodeName(index), drawElement(s.listClientNames()...)}, s.listEndpointNames())
 	clock.Sleep(s.faultPhase, maxStallDuration)
 	s.cluster.Heal()
-	s.endStalls()
+	f.endStalls()
 }
 
-func (s *simulation) pauseNode() {
-	s.faults.quietLock.RLock()
-	defer s.faults.quietLock.RUnlock()
-	index := rand.IntN(s.cluster.CountNodes())
-	s.pauseProcess(s.cluster.GetNodeName(index), getNodeProcess(index), drawDuration(maxOutageDuration))
+func (f *faultInjector) pauseNode() {
+	f.quietLock.RLock()
+	defer f.quietLock.RUnlock()
+	index := rand.IntN(f.simulation.cluster.CountNodes())
+	f.pauseProcess(f.simulation.cluster.GetNodeName(index), getNodeProcess(index), drawDuration(maxOutageDuration))
 }
 
-func (s *simulation) pauseClient() {
-	paused := s.drawClient()
-	s.pauseProcess(paused.Name, paused.process, drawElement(rand.N(maxOutageDuration), rand.N(maxLongOutageDuration)))
+func (f *faultInjector) pauseClient() {
+	paused := f.simulation.drawClient()
+	f.pauseProcess(paused.Name, paused.process, drawElement(rand.N(maxOutageDuration), rand.N(maxLongOutageDuration)))
 }
 
 // pauseProcess acts like SIGSTOP and SIGCONT.
-func (s *simulation) pauseProcess(name string, process int, duration time.Duration) {
-	s.recordEvent("fault: pause %s for %v", name, duration)
-	s.scheduler.PauseProcess(process, duration.Nanoseconds())
+func (f *faultInjector) pauseProcess(name string, process int, duration time.Duration) {
+	f.simulation.recordEvent("fault: pause %s for %v", name, duration)
+	f.simulation.scheduler.PauseProcess(process, duration.Nanoseconds())
 	time.Sleep(duration)
 }
 
-func (s *simulation) stepClock() {
+func (f *faultInjector) stepClock() {
+	s := f.simulation
 	index := rand.IntN(s.cluster.CountNodes())
 	offset := time.Duration(drawElement(1, -1)*drawElement(1, 5, 100, 100_000)) * time.Second
 	s.recordEvent("fault: step the wall clock of node%d by %v", index, offset)
 	s.cluster.GetClock(index).StepWall(offset)
-	s.waitForOutage()
+	f.waitForOutage()
 	s.cluster.GetClock(index).StepWall(-offset)
 }
 
 // driftClocks leaves the clocks with the offsets that they have accumulated.
-func (s *simulation) driftClocks() {
+func (f *faultInjector) driftClocks() {
+	s := f.simulation
 	for index := range s.cluster.CountNodes() {
 		rate := 1 + maxClockDrift*drawElement(-1, 1, 2*rand.Float64()-1)
 		s.recordEvent("fault: the clock of node%d runs at rate %.3f", index, rate)
@@ -251,7 +262,8 @@ func (s *simulation) driftClocks() {
 }
 
 // crashClient replaces a client with a new process.
-func (s *simulation) crashClient() {
+func (f *faultInjector) crashClient() {
+	s := f.simulation
 	crashed := s.drawClient()
 	s.recordEvent("fault: crash %s", crashed.Name)
 	crashed.Crash()

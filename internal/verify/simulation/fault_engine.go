@@ -16,28 +16,29 @@ import (
 // The faults of this file share the injector of fault_node.go.
 
 // flipEngineBits may hit every node. It hits each file at most once, which its parity or its mirror covers.
-func (s *simulation) flipEngineBits() {
+func (f *faultInjector) flipEngineBits() {
+	s := f.simulation
 	indexes := drawSubset(0.7, rand.Perm(s.cluster.CountNodes())...)
 	s.cluster.CrashNode(indexes...)
 	for _, index := range indexes {
 		for _, pattern := range []string{"engine/*.sst", "engine/*.wal", "engine/MANIFEST-??????"} {
 			for _, path := range s.cluster.ListStoreFiles(index, pattern) {
 				name := fmt.Sprintf("%s of node%d", path, index)
-				if slices.Contains(s.faults.flippedFiles, name) || drawBool(0.6) {
+				if slices.Contains(f.flippedFiles, name) || drawBool(0.6) {
 					continue
 				}
-				s.faults.flippedFiles = append(s.faults.flippedFiles, name)
+				f.flippedFiles = append(f.flippedFiles, name)
 				s.recordEvent("fault: flip a bit in %s", name)
-				s.damageFile(index, path, flipBit)
+				f.damageFile(index, path, flipBit)
 			}
 		}
-		s.restartNode(index)
+		f.restartNode(index)
 	}
 }
 
-func (s *simulation) damageFile(index int, path string, edit func([]byte) []byte) {
-	s.faults.damagedIndexes = append(s.faults.damagedIndexes, index)
-	s.cluster.EditFile(index, path, edit)
+func (f *faultInjector) damageFile(index int, path string, edit func([]byte) []byte) {
+	f.damagedIndexes = append(f.damagedIndexes, index)
+	f.simulation.cluster.EditFile(index, path, edit)
 }
 
 func flipBit(content []byte) []byte {
@@ -48,8 +49,9 @@ func flipBit(content []byte) []byte {
 }
 
 // loseTables removes or truncates tables of one or two nodes, if every row has a copy on another.
-func (s *simulation) loseTables() {
-	if !s.mayLoseDisk() {
+func (f *faultInjector) loseTables() {
+	s := f.simulation
+	if !f.mayLoseDisk() {
 		return
 	}
 	order := rand.Perm(s.cluster.CountNodes())
@@ -62,22 +64,23 @@ func (s *simulation) loseTables() {
 	s.cluster.CrashNode(indexes...)
 	hasLastCopy := slices.ContainsFunc(hosts, func(host *replication.Host) bool {
 		return slices.ContainsFunc(host.ListReplicas(), func(replica *replication.Replica) bool {
-			return !slices.ContainsFunc(order[len(indexes):], func(index int) bool { return s.canSupplyRows(index, replica.GetStatus()) })
+			return !slices.ContainsFunc(order[len(indexes):], func(index int) bool { return f.canSupplyRows(index, replica.GetStatus()) })
 		})
 	})
 	for _, index := range indexes {
 		for _, path := range s.cluster.ListStoreFiles(index, "engine/*.sst") {
 			if !hasLastCopy && drawBool(0.7) {
 				s.recordEvent("fault: lose %s of node%d", path, index)
-				s.damageFile(index, path, func(content []byte) []byte { return drawElement(nil, content[:len(content)/3]) })
+				f.damageFile(index, path, func(content []byte) []byte { return drawElement(nil, content[:len(content)/3]) })
 			}
 		}
-		s.restartNode(index)
+		f.restartNode(index)
 	}
 }
 
 // canSupplyRows reports whether the node at index has a complete voter that can catch up from the log of a crashed replica.
-func (s *simulation) canSupplyRows(index int, crashed replication.Status) bool {
+func (f *faultInjector) canSupplyRows(index int, crashed replication.Status) bool {
+	s := f.simulation
 	descriptor := crashed.Route.Range
 	// A change of the members that is under way could remove the voter.
 	isChanging := len(descriptor.Replicas)%2 == 0 && descriptor.Code == nil ||
@@ -96,13 +99,14 @@ func (s *simulation) canSupplyRows(index int, crashed replication.Status) bool {
 }
 
 // failTableReads may hit every node. It ends before any would give up its store.
-func (s *simulation) failTableReads() {
-	s.faults.unreadableIndexes = drawSubset(0.5, rand.Perm(s.cluster.CountNodes())...)
-	s.faults.damagedIndexes = append(s.faults.damagedIndexes, s.faults.unreadableIndexes...)
-	s.recordEvent("fault: the tables of the nodes %v are unreadable", s.faults.unreadableIndexes)
+func (f *faultInjector) failTableReads() {
+	s := f.simulation
+	f.unreadableIndexes = drawSubset(0.5, rand.Perm(s.cluster.CountNodes())...)
+	f.damagedIndexes = append(f.damagedIndexes, f.unreadableIndexes...)
+	s.recordEvent("fault: the tables of the nodes %v are unreadable", f.unreadableIndexes)
 	clock.Sleep(s.faultPhase, drawDuration(maxOutageDuration))
-	indexes := s.faults.unreadableIndexes
-	s.faults.unreadableIndexes = nil
+	indexes := f.unreadableIndexes
+	f.unreadableIndexes = nil
 	for _, index := range indexes {
 		s.retryUntilSuccess("liveness", livenessTimeout, func() error {
 			if s.cluster.GetNode(index).GetFailure() != nil {

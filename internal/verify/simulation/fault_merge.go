@@ -15,39 +15,42 @@ import (
 const mergeDelay = 2 * time.Second
 
 // injectMerges splits and merges ranges throughout the fault phase, so that the other faults meet every step of a merge.
-func (s *simulation) injectMerges() {
+func (f *faultInjector) injectMerges() {
+	s := f.simulation
 	for s.waitForBurst(6 * s.getCommitLatency()) {
 		group := s.drawGroup()
 		if leader, _ := s.cluster.FindLeader(group); leader != nil && drawBool(0.3) {
-			s.mergeAtBoundary(drawElement(leader.GetDescriptor().FirstGroup, leader.GetDescriptor().LastGroup+1))
+			f.mergeAtBoundary(drawElement(leader.GetDescriptor().FirstGroup, leader.GetDescriptor().LastGroup+1))
 			continue
 		}
 		boundary := group + rand.Uint64N(2)
-		if s.splitAtGroup(boundary); clock.Sleep(s.faultPhase, electionDelay+drawElement(0, drawDuration(time.Second))) && drawBool(0.9) {
-			s.mergeAtBoundary(boundary)
+		if f.splitAtGroup(boundary); clock.Sleep(s.faultPhase, electionDelay+drawElement(0, drawDuration(time.Second))) && drawBool(0.9) {
+			f.mergeAtBoundary(boundary)
 		}
 	}
 }
 
-func (s *simulation) mergeAtBoundary(boundary uint64) {
+func (f *faultInjector) mergeAtBoundary(boundary uint64) {
+	s := f.simulation
 	left, leftIndex := s.cluster.FindLeader(boundary - 1)
 	right, rightIndex := s.cluster.FindLeader(boundary)
 	if left == nil || right == nil || !left.GetDescriptor().IsMergeableWith(right.GetDescriptor()) {
 		return
 	}
 	if leftIndex != rightIndex {
-		s.sendAction(boundary, func(uint64) *wire.PlacementAction {
+		f.sendAction(boundary, func(uint64) *wire.PlacementAction {
 			return &wire.PlacementAction{Kind: wire.PlacementAction_TRANSFER_LEADERSHIP, TargetNodeId: left.GetRoute().LeaderNodeId}
 		})
 		clock.Sleep(s.faultPhase, electionDelay)
 	}
 	s.mergingReplica, _ = s.cluster.FindLeader(boundary)
-	s.sendAction(boundary, func(uint64) *wire.PlacementAction { return &wire.PlacementAction{Kind: wire.PlacementAction_MERGE} })
+	f.sendAction(boundary, func(uint64) *wire.PlacementAction { return &wire.PlacementAction{Kind: wire.PlacementAction_MERGE} })
 	s.mergingReplica = nil
 }
 
 // waitForMerge delays most faults until shortly after the freeze of a range, if one comes soon. It returns false if the fault phase is over.
-func (s *simulation) waitForMerge() bool {
+func (f *faultInjector) waitForMerge() bool {
+	s := f.simulation
 	if !s.scenario.MergesRanges || drawBool(0.25) {
 		return true
 	}

@@ -13,26 +13,26 @@ import (
 // maxMessageDelay brings a message after the outcome of its request has been deleted.
 const maxMessageDelay = 130 * time.Second
 
-func (s *simulation) loseMessages() {
-	s.injectMessageFaults(memnet.MessageFaults{DropRequestProbability: drawElement(0, 0.1, 0.5, 1), DropResponseProbability: drawElement(0, 0.1, 0.5)})
+func (f *faultInjector) loseMessages() {
+	f.injectMessageFaults(memnet.MessageFaults{DropRequestProbability: drawElement(0, 0.1, 0.5, 1), DropResponseProbability: drawElement(0, 0.1, 0.5)})
 }
 
-func (s *simulation) delayMessages() {
-	s.injectMessageFaults(memnet.MessageFaults{
+func (f *faultInjector) delayMessages() {
+	f.injectMessageFaults(memnet.MessageFaults{
 		DelayProbability: drawElement(0.1, 0.3, 0.6), MaxDelay: drawElement(20*time.Millisecond, time.Second, 3*time.Second, 20*time.Second),
 	})
 }
 
-func (s *simulation) duplicateMessages() {
-	s.injectMessageFaults(memnet.MessageFaults{
+func (f *faultInjector) duplicateMessages() {
+	f.injectMessageFaults(memnet.MessageFaults{
 		DuplicateProbability: drawElement(0.2, 1),
 		MaxDelay:             drawElement(20*time.Millisecond, 200*time.Millisecond, 500*time.Millisecond, 10*time.Second, maxMessageDelay),
 	})
 }
 
-func (s *simulation) mixMessageFaults() {
+func (f *faultInjector) mixMessageFaults() {
 	drawProbability := func() float64 { return drawElement(0.02, 0.1, 0.3) }
-	s.injectMessageFaults(memnet.MessageFaults{
+	f.injectMessageFaults(memnet.MessageFaults{
 		DropRequestProbability: drawProbability(), DropResponseProbability: drawProbability(),
 		DelayProbability: drawProbability(), DuplicateProbability: drawProbability(),
 		MaxDelay: drawElement(20*time.Millisecond, 200*time.Millisecond, time.Second, 10*time.Second),
@@ -41,11 +41,12 @@ func (s *simulation) mixMessageFaults() {
 
 // injectMessageFaults restricts faults to some methods and some links. Severe faults
 // on all messages would only stop the cluster, and no protocol would reach its later steps.
-func (s *simulation) injectMessageFaults(faults memnet.MessageFaults) {
+func (f *faultInjector) injectMessageFaults(faults memnet.MessageFaults) {
+	s := f.simulation
 	methodShare, linkShare, sparesClients := drawElement(0, 0, 0.3, 1), drawElement(0.3, 0.6, 1), drawBool(0.4)
 	isMethodAffected := memoizeDraws[uint8](methodShare)
 	isLinkAffected := memoizeDraws[[2]string](linkShare)
-	s.runOutage(func() {
+	f.runOutage(func() {
 		s.recordEvent("fault: %+v on %v of the methods (0: store requests) and %v of the links; spares clients: %v", faults, methodShare, linkShare, sparesClients)
 		faults.Matches = func(source, address string, method rpc.Method) bool {
 			isStoreRequest := slices.Contains([]rpc.Method{kvclient.MethodExecute, kvclient.MethodExecuteBulk}, method)
@@ -55,10 +56,10 @@ func (s *simulation) injectMessageFaults(faults memnet.MessageFaults) {
 		s.cluster.Network.SetMessageFaults(faults)
 	}, func() {
 		// These faults need time to meet a rare step, and most leave the cluster available.
-		s.waitForOutage()
+		f.waitForOutage()
 		s.cluster.Network.SetMessageFaults(memnet.MessageFaults{})
-		if deliveryTime := time.Now().Add(faults.MaxDelay); deliveryTime.After(s.faults.lastDeliveryTime) {
-			s.faults.lastDeliveryTime = deliveryTime
+		if deliveryTime := time.Now().Add(faults.MaxDelay); deliveryTime.After(f.lastDeliveryTime) {
+			f.lastDeliveryTime = deliveryTime
 		}
 	})
 }

@@ -16,66 +16,71 @@ import (
 
 // One injector runs all faults of this file, so every node is running when one of them begins.
 
-func (s *simulation) crashOneNode() {
+func (f *faultInjector) crashOneNode() {
+	s := f.simulation
 	_, leaderIndex := s.cluster.FindLeader(s.drawInode())
-	s.crashNodes(drawElement(leaderIndex, rand.IntN(s.cluster.CountNodes())))
+	f.crashNodes(drawElement(leaderIndex, rand.IntN(s.cluster.CountNodes())))
 }
 
-func (s *simulation) crashSeveralNodes() {
-	s.crashNodes(drawSubset(0.6, rand.Perm(s.cluster.CountNodes())...)...)
+func (f *faultInjector) crashSeveralNodes() {
+	f.crashNodes(drawSubset(0.6, rand.Perm(f.simulation.cluster.CountNodes())...)...)
 }
 
-func (s *simulation) crashAllNodes() { s.crashNodes(rand.Perm(s.cluster.CountNodes())...) }
+func (f *faultInjector) crashAllNodes() {
+	f.crashNodes(rand.Perm(f.simulation.cluster.CountNodes())...)
+}
 
 // crashNodes cuts the power of indexes at one instant. Each restarts at its own time.
-func (s *simulation) crashNodes(indexes ...int) {
-	s.recordEvent("fault: crash the nodes %v", indexes)
-	s.cluster.CrashNode(indexes...)
+func (f *faultInjector) crashNodes(indexes ...int) {
+	f.simulation.recordEvent("fault: crash the nodes %v", indexes)
+	f.simulation.cluster.CrashNode(indexes...)
 	var restarts sync.WaitGroup
 	for _, index := range indexes {
 		restarts.Go(func() {
 			if drawBool(0.6) {
-				s.waitForOutage()
+				f.waitForOutage()
 			}
-			s.restartNode(index)
+			f.restartNode(index)
 		})
 	}
 	restarts.Wait()
 }
 
-func (s *simulation) restartNode(index int) {
+func (f *faultInjector) restartNode(index int) {
+	s := f.simulation
 	s.recordEvent("restart node%d", index)
 	s.cluster.RestartNode(index)
 	s.scheduler.SetProcess(0)
 }
 
 // restartLastFollower leaves a leader with one follower, which then forgets its promise in a restart and joins the others.
-func (s *simulation) restartLastFollower() {
+func (f *faultInjector) restartLastFollower() {
+	s := f.simulation
 	leader, leaderIndex := s.cluster.FindLeader(s.drawInode())
 	if leader == nil || len(leader.GetPeerAddresses()) == 0 {
 		return
 	}
 	followerIndex := slices.Index(s.cluster.ListAddresses(), drawElement(leader.GetPeerAddresses()...))
 	leaderName := s.cluster.GetNodeName(leaderIndex)
-	s.partitionEndpoints([]string{leaderName}, slices.Delete(s.cluster.ListAddresses(), followerIndex, followerIndex+1))
+	f.partitionEndpoints([]string{leaderName}, slices.Delete(s.cluster.ListAddresses(), followerIndex, followerIndex+1))
 	time.Sleep(liveness.Duration + rand.N(liveness.Duration))
-	s.partitionEndpoints([]string{leaderName, drawElement(s.listClientNames()...)}, s.listEndpointNames())
+	f.partitionEndpoints([]string{leaderName, drawElement(s.listClientNames()...)}, s.listEndpointNames())
 	s.recordEvent("fault: crash node%d", followerIndex)
 	s.cluster.CrashNode(followerIndex)
-	s.restartNode(followerIndex)
+	f.restartNode(followerIndex)
 	time.Sleep(2 * liveness.Duration)
 	s.cluster.Heal()
 }
 
 // mayLoseDisk reports whether every range has recovered from the previous loss.
-func (s *simulation) mayLoseDisk() bool {
-	for index := range s.cluster.CountNodes() {
-		nodeStore := s.cluster.GetStore(index)
+func (f *faultInjector) mayLoseDisk() bool {
+	for index := range f.simulation.cluster.CountNodes() {
+		nodeStore := f.simulation.cluster.GetStore(index)
 		if nodeStore == nil {
 			return false
 		}
 		for _, replica := range nodeStore.GetHost().ListReplicas() {
-			if replica.GetDescriptor().FindReplica(s.faults.lostNodeID) != nil || replica.LacksRows() {
+			if replica.GetDescriptor().FindReplica(f.lostNodeID) != nil || replica.LacksRows() {
 				return false
 			}
 		}
@@ -83,45 +88,47 @@ func (s *simulation) mayLoseDisk() bool {
 	return true
 }
 
-func (s *simulation) crashVictim() {
-	s.faults.lostNodeID = s.cluster.GetNode(s.faults.victimIndex).GetID()
-	s.cluster.CrashNode(s.faults.victimIndex)
+func (f *faultInjector) crashVictim() {
+	f.lostNodeID = f.simulation.cluster.GetNode(f.victimIndex).GetID()
+	f.simulation.cluster.CrashNode(f.victimIndex)
 }
 
-func (s *simulation) wipeDisk() {
-	if !s.mayLoseDisk() {
+func (f *faultInjector) wipeDisk() {
+	if !f.mayLoseDisk() {
 		return
 	}
-	s.recordEvent("fault: wipe the disk of node%d", s.faults.victimIndex)
-	s.crashVictim()
-	s.cluster.WipeDisk(s.faults.victimIndex)
-	s.waitForOutage()
-	s.restartNode(s.faults.victimIndex)
+	f.simulation.recordEvent("fault: wipe the disk of node%d", f.victimIndex)
+	f.crashVictim()
+	f.simulation.cluster.WipeDisk(f.victimIndex)
+	f.waitForOutage()
+	f.restartNode(f.victimIndex)
 }
 
 // restoreDisk brings the victim back with an old image of its disk. Only peers can
 // detect that (see package replication), so they are reachable when it starts.
-func (s *simulation) restoreDisk() {
+func (f *faultInjector) restoreDisk() {
+	s := f.simulation
 	const detectionTime = 2 * time.Second
-	if !s.mayLoseDisk() {
+	if !f.mayLoseDisk() {
 		return
 	}
-	backup := s.cluster.CopyDisk(s.faults.victimIndex)
+	backup := s.cluster.CopyDisk(f.victimIndex)
 	clock.Sleep(s.faultPhase, drawDuration(maxOutageDuration))
-	s.faults.quietLock.Lock()
-	defer s.faults.quietLock.Unlock()
-	s.recordEvent("fault: restore the disk of node%d", s.faults.victimIndex)
-	s.crashVictim()
-	s.cluster.RestoreDisk(s.faults.victimIndex, backup)
-	s.restartNode(s.faults.victimIndex)
+	f.quietLock.Lock()
+	defer f.quietLock.Unlock()
+	s.recordEvent("fault: restore the disk of node%d", f.victimIndex)
+	f.crashVictim()
+	s.cluster.RestoreDisk(f.victimIndex, backup)
+	f.restartNode(f.victimIndex)
 	time.Sleep(detectionTime)
 }
 
 // corruptPayloads inverts a few bytes in each payload segment of the victim.
-func (s *simulation) corruptPayloads() {
-	s.recordEvent("fault: corrupt the payloads of node%d", s.faults.victimIndex)
-	s.faults.hasCorruptPayloads = true
-	disk := s.cluster.GetDisk(s.faults.victimIndex)
+func (f *faultInjector) corruptPayloads() {
+	s := f.simulation
+	s.recordEvent("fault: corrupt the payloads of node%d", f.victimIndex)
+	f.hasCorruptPayloads = true
+	disk := s.cluster.GetDisk(f.victimIndex)
 	directory := disk.FS.PathJoin(disk.Directory, "store", "payload")
 	names, _ := disk.FS.List(directory) // The directory is absent while the node replaces a stale store.
 	for _, name := range names {

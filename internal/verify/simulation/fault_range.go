@@ -19,8 +19,8 @@ const (
 
 // rangeFaults are attempts, which other faults may interrupt at any step.
 var rangeFaults = []faultKind{
-	{"split", (*simulation).splitRange}, {"move", (*simulation).moveReplica}, {"transfer", (*simulation).transferLeadership},
-	{"split-and-move", (*simulation).splitAndMove},
+	{"split", (*faultInjector).splitRange}, {"move", (*faultInjector).moveReplica}, {"transfer", (*faultInjector).transferLeadership},
+	{"split-and-move", (*faultInjector).splitAndMove},
 }
 
 // drawInode prefers the inodes that the workloads created first and use throughout.
@@ -35,14 +35,15 @@ func (s *simulation) drawGroup() uint64 {
 		schema.GetSessionGroup(rand.Uint64()))
 }
 
-func (s *simulation) splitRange() {
-	s.splitAtGroup(s.drawGroup() + rand.Uint64N(2))
+func (f *faultInjector) splitRange() {
+	f.splitAtGroup(f.simulation.drawGroup() + rand.Uint64N(2))
 }
 
 // splitAndMove takes an inode away from the node to which a client with the old route sends its reads.
-func (s *simulation) splitAndMove() {
+func (f *faultInjector) splitAndMove() {
+	s := f.simulation
 	inode := s.drawInode()
-	s.splitAtGroup(inode)
+	f.splitAtGroup(inode)
 	left, _ := s.cluster.FindLeader(inode - 1)
 	target := s.cluster.GetNode(rand.IntN(s.cluster.CountNodes()))
 	if left == nil || target == nil {
@@ -50,16 +51,17 @@ func (s *simulation) splitAndMove() {
 	}
 	sourceNodeID := left.GetRoute().LeaderNodeId
 	clock.Sleep(s.faultPhase, electionDelay)
-	s.sendAction(inode, func(memberID uint64) *wire.PlacementAction {
+	f.sendAction(inode, func(memberID uint64) *wire.PlacementAction {
 		return &wire.PlacementAction{Kind: wire.PlacementAction_TRANSFER_LEADERSHIP, TargetNodeId: memberID}
 	})
 	clock.Sleep(s.faultPhase, electionDelay)
-	s.sendAction(inode, func(uint64) *wire.PlacementAction {
+	f.sendAction(inode, func(uint64) *wire.PlacementAction {
 		return &wire.PlacementAction{Kind: wire.PlacementAction_MOVE_REPLICA, SourceNodeId: sourceNodeID, TargetNodeId: target.GetID()}
 	})
 }
 
-func (s *simulation) splitAtGroup(group uint64) {
+func (f *faultInjector) splitAtGroup(group uint64) {
+	s := f.simulation
 	if leader, _ := s.cluster.FindLeader(group); leader != nil {
 		ctx, cancel := context.WithTimeout(s.faultPhase, rangeChangeTimeout)
 		defer cancel()
@@ -67,22 +69,24 @@ func (s *simulation) splitAtGroup(group uint64) {
 	}
 }
 
-func (s *simulation) moveReplica() {
+func (f *faultInjector) moveReplica() {
+	s := f.simulation
 	if target := s.cluster.GetNode(rand.IntN(s.cluster.CountNodes())); target != nil {
-		s.sendAction(s.drawGroup(), func(memberID uint64) *wire.PlacementAction {
+		f.sendAction(s.drawGroup(), func(memberID uint64) *wire.PlacementAction {
 			return &wire.PlacementAction{Kind: wire.PlacementAction_MOVE_REPLICA, SourceNodeId: memberID, TargetNodeId: target.GetID()}
 		})
 	}
 }
 
-func (s *simulation) transferLeadership() {
-	s.sendAction(s.drawGroup(), func(memberID uint64) *wire.PlacementAction {
+func (f *faultInjector) transferLeadership() {
+	f.sendAction(f.simulation.drawGroup(), func(memberID uint64) *wire.PlacementAction {
 		return &wire.PlacementAction{Kind: wire.PlacementAction_TRANSFER_LEADERSHIP, TargetNodeId: memberID}
 	})
 }
 
 // sendAction sends the leader of group the action that buildAction returns for one of its members.
-func (s *simulation) sendAction(group uint64, buildAction func(memberID uint64) *wire.PlacementAction) {
+func (f *faultInjector) sendAction(group uint64, buildAction func(memberID uint64) *wire.PlacementAction) {
+	s := f.simulation
 	leader, leaderIndex := s.cluster.FindLeader(group)
 	if leader == nil {
 		return

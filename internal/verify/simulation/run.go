@@ -54,7 +54,7 @@ type simulation struct {
 	cluster   *testcluster.Cluster
 	history   *history
 	workloads []workload
-	faults    faultState
+	faults    faultInjector
 	coding    codingObservations
 	merges    mergeCounts
 	// clients holds the clients that have not crashed.
@@ -82,6 +82,7 @@ type simulation struct {
 func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	cryptotest.SetGlobalRandom(t, seed)
 	s := &simulation{scheduler: scheduler, history: newHistory(), coding: newCodingObservations()}
+	s.faults.simulation = s
 	var lastRandom uint64
 	synctest.Test(t, func(t *testing.T) {
 		scheduler.SetSeed(seed)
@@ -220,9 +221,9 @@ func (s *simulation) startCluster(seed uint64) {
 			if s.scenario.MergesRanges {
 				config.MergeDelay = mergeDelay
 			}
-			config.OnRestartRequest = func() { s.requestRestart(index) }
+			config.OnRestartRequest = func() { s.faults.requestRestart(index) }
 			config.FS = slowFS{
-				FS: s.injectReadErrors(config.FS, index), waitForDisk: func() { s.waitForDisk(index) },
+				FS: s.faults.injectReadErrors(config.FS, index), waitForDisk: func() { s.faults.waitForDisk(index) },
 				getFullUsage: func() *vfs.DiskUsage { return s.faults.fullUsages[index] },
 			}
 		},
@@ -265,9 +266,9 @@ func (s *simulation) runFaultPhase() {
 	}
 	s.workers.Go(s.monitorDelegations)
 	if s.scenario.MergesRanges {
-		s.workers.Go(s.injectMerges)
+		s.workers.Go(s.faults.injectMerges)
 	}
-	s.injectFaults()
+	s.faults.injectFaults()
 	<-s.faultPhase.Done()
 	time.Sleep(time.Until(s.faults.lastDeliveryTime))
 	s.logger.Info("all faults have ended")

@@ -75,7 +75,8 @@ func (s *simulation) checkFilesystem() {
 }
 
 // repairFault runs 'fsck --repair' during the calls and the other faults. They cause no damage, so it must change nothing.
-var repairFault = faultKind{"repair", func(s *simulation) {
+var repairFault = faultKind{"repair", func(f *faultInjector) {
+	s := f.simulation
 	err := fsck.Repair(s.faultPhase, s.drawClient().KV, func(description string) { s.reportViolation("fsck", "a repair %s", description) })
 	s.recordEvent("fault: repair: %v", err)
 }}
