@@ -14,6 +14,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [asynchronous-appends](design/asynchronous-appends.md) | Asynchronous appends |  |
 | [asynchronous-write-stale-size](design/asynchronous-write-stale-size.md) | An asynchronous write left its own mount's cached size too low | [synchronous-requests](design/synchronous-requests.md) |
 | [baseline](design/baseline.md) | The baseline |  |
+| [bulk-populate](design/bulk-populate.md) | Creating 80 million files |  |
 | [ca-replacement](design/ca-replacement.md) | Replacing the CA |  |
 | [checks-across-machines](design/checks-across-machines.md) | The outside check runs on many machines without a common clock |  |
 | [coalesced-records](design/coalesced-records.md) | Records that share a call |  |
@@ -51,6 +52,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [garbage-collection](design/garbage-collection.md) | The garbage collector's target in nodes and mounts |  |
 | [handoff-data](design/handoff-data.md) | The content of the handoff benchmark |  |
 | [handoff-on-separate-machines](design/handoff-on-separate-machines.md) | The handoff on separate machines |  |
+| [hard-disks](design/hard-disks.md) | Chunks on hard disks |  |
 | [hot-reads](design/hot-reads.md) | Reads that wait for a busy node |  |
 | [huge-page-buffers](design/huge-page-buffers.md) | Large buffers on huge pages |  |
 | [immutable-files](design/immutable-files.md) | Immutable files and the page cache |  |

@@ -32,3 +32,14 @@ The credit scheduler orders only payloads, so it gave commits no fairness. Reads
 ## What remains
 
 A create is two requests, because a lookup precedes it. The workers probably move through each stage together, since a batch completes all its proposals at once. A smaller `maxApplyBatchBytes` could overlap the stages, and was not tried.
+
+## One log
+
+`bench append --workers 300 --duration 5s` ran on 30 mounts and three nodes on tmpfs, which shared four busy cores. The builds alternated.
+
+| Build | Appends/s | Nodes, µs of CPU time per append | Mounts |
+|---|---|---|---|
+| c351041 | 2,411; 2,808; 3,457 | 484; 371; 310 | 1,173; 998; 886 |
+| Shortly after bdfb4033 | 2,624; 2,472; 3,701 | 372; 362; 282 | 1,153; 1,218; 907 |
+
+The rate is unchanged, against a target of 2.5 times. The mounts took three quarters of the CPU time, which includes the verification, so this machine cannot show the leader's limit.

@@ -33,7 +33,7 @@ There were 39 faults: 29 during the staging and the first commits, none for the 
 
 ## Leads
 
-- `status` twice said that the worst chunk "survives 0 more failures" with only one node down, and once more beside four nodes that did not answer. Up to 53,000 chunks were degraded, and none four minutes after the staging. Either repair lags across successive faults, or chunks of abandoned attempts are counted.
+- `status` twice said that the worst chunk "survives 0 more failures" with only one node down, and once more beside four nodes that did not answer. Up to 53,000 chunks were degraded, and none four minutes after the staging. Abandoned attempts were counted: one such key and one node down reproduce the message, and bae34e7a omits them. A coded write needs all six members, so no lag of repair can degrade an acknowledged one. A chunk in three copies is acknowledged by two, so it can truly have no spare until its backfill. The samples cannot tell the two cases apart.
 - None of the 50 writers that were killed within 300 ms of the end of their input had committed. With commits of seconds, that kill never lands after the commit.
 - The planner ran 6,700 actions, of which about 1,900 can be splits.
 - `status` reported queues of up to 12.6 s.

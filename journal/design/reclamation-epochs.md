@@ -70,3 +70,5 @@ load was 50 to 130 on 32 cores, and the process got one to three cores, so the r
 20,000 a second was not shown. Of the last run's 116 s of CPU time, apply took 48 s on the three replicas together, with the creations. The
 leader's scans took 14 s, its reads 4 s, and the reclaimer itself 2.5 s. Only that last part could move to other nodes, so the leader still reclaims all
 orphans of its range. The next step is the scan, which reads each waiting orphan again.
+
+**Against 20,000 deletions/s.** One run had three nodes on four busy cores. `nereid rm -r` of 300,000 mostly empty files in 3,000 directories reached 8,800/s, and left 186,000 orphans, which took about 12 s and 37 s of CPU time. An orphan therefore costs about 200 µs on all replicas together, and its unlink about 300 µs. By calculation, 20,000/s need four cores of a cluster for reclamation; that rate was not reached here. A node spent half of its time applying commands and 18% scanning the work index. The orphans of one directory are in one range, which applies serially, so reclaiming them from several nodes was not tried.
