@@ -133,6 +133,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [stale-followers](design/stale-followers.md) | Why the handoff was slow on a used cluster |  |
 | [stream-cost](design/stream-cost.md) | The cost of a delegated write |  |
 | [stripe-relocation](design/stripe-relocation.md) | Stripe relocation |  |
+| [structure-split](design/structure-split.md) | Splitting large types and removing copies |  |
 | [synchronous-requests](design/synchronous-requests.md) | Synchronous and large requests |  |
 | [test-changes](design/test-changes.md) | Tests that changed after they failed |  |
 | [tls-record-layer](design/tls-record-layer.md) | A TLS record layer and a cipher of our own (rejected) |  |
