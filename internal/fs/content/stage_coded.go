@@ -3,6 +3,7 @@ package content
 import (
 	"errors"
 	"iter"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +15,8 @@ import (
 
 // MinCodedLength is the shortest part of a chunk that is erasure-coded.
 const MinCodedLength = 256 << 10
+
+var experiment = os.Getenv("X")
 
 // StagedBytes counts the bytes that a Store has staged.
 type StagedBytes struct {
@@ -43,7 +46,7 @@ func (s *staging) planIntents(extent *wire.Extent) iter.Seq[*wire.Extent] {
 				return
 			}
 			alignment := int64(PieceSize)
-			if part.IsCoded {
+			if part.IsCoded && experiment != "s" {
 				alignment = schema.ChunkSize
 			}
 			for intent := range SplitSource(part, alignment) {

@@ -86,7 +86,11 @@ type isolatingConnection struct {
 
 // Read waits after the underlying read, because the isolation can begin while that read is blocked.
 func (c *isolatingConnection) Read(destination []byte) (int, error) {
-	receivedBytes, err := c.Conn.Read(destination)
+	return c.readBatch(destination, 0)
+}
+
+func (c *isolatingConnection) readBatch(destination []byte, expectedBytes int) (int, error) {
+	receivedBytes, err := readBatch(c.Conn, destination, expectedBytes)
 	if !c.network.waitUntilHealed(c.closed) {
 		return 0, net.ErrClosed
 	}
