@@ -3,7 +3,6 @@ package content
 import (
 	"errors"
 	"iter"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -15,8 +14,6 @@ import (
 
 // MinCodedLength is the shortest part of a chunk that is erasure-coded.
 const MinCodedLength = 256 << 10
-
-var experiment = os.Getenv("X")
 
 // StagedBytes counts the bytes that a Store has staged.
 type StagedBytes struct {
@@ -46,7 +43,7 @@ func (s *staging) planIntents(extent *wire.Extent) iter.Seq[*wire.Extent] {
 				return
 			}
 			alignment := int64(PieceSize)
-			if part.IsCoded && experiment != "s" {
+			if part.IsCoded {
 				alignment = schema.ChunkSize
 			}
 			for intent := range SplitSource(part, alignment) {

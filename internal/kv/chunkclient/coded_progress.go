@@ -123,7 +123,7 @@ func (w *payloadWrite) checkLeader(route *wire.Route) error {
 
 // admitRepetition reports whether the payload may be sent again without proof of a failure. Under general overload, it charges hedgeBudget.
 func (w *payloadWrite) admitRepetition() bool {
-	return experiment == "f" || !w.client.router.Pressures.IsSaturationWidespread() || w.client.hedges.takeBytes(int64(w.reference.Length))
+	return !w.client.router.Pressures.IsSaturationWidespread() || w.client.hedges.takeBytes(int64(w.reference.Length))
 }
 
 // checkFailures waits for a saturated member about as long as its queue takes, because overload makes a node seem down for moments.
@@ -142,7 +142,7 @@ func (w *payloadWrite) checkFailures(pendingMembers []*wire.ReplicaDescriptor) e
 		case transfer.hasFailed() && errors.Is(transfer.err, rpc.ErrNoListener): // Overload refuses no connection.
 			return transfer.err
 		case isOverloaded: // checkUnresponsiveMember gives the member up within hedgeBudget.
-		case experiment != "f" && now.Sub(w.firstFailureTime) < min(c.kv.GetPressure(member.NodeId).GetQueueDelay(), maxFailureDelay):
+		case now.Sub(w.firstFailureTime) < min(c.kv.GetPressure(member.NodeId).GetQueueDelay(), maxFailureDelay):
 		case !isReachable:
 			return fmt.Errorf("node %016x is unreachable", member.NodeId)
 		default:

@@ -5,7 +5,6 @@ package chunkclient
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 
 // unresponsiveTimeout grows with the delay of the range's majority, and not with the delay of the member.
 var unresponsiveTimeout = detector.Timeout{Base: 1100 * time.Millisecond, RoundTripCount: 2}
-
-var experiment = os.Getenv("X")
 
 // findUnresponsiveMember returns a member of descriptor that has sent no expected byte for unresponsiveTimeout, or nil.
 func (c *Client) findUnresponsiveMember(descriptor *wire.RangeDescriptor) *wire.ReplicaDescriptor {
@@ -57,7 +54,7 @@ func (c *Client) refreshPressures() {
 // node before its first round trips, so each new client suspects an overloaded node, and must not repeat its bytes for that.
 func (c *Client) isPresumedOverloaded(nodeID uint64) bool {
 	address, _ := c.router.GetAddress(nodeID)
-	return experiment != "f" && c.router.RPC.IsSuspected(address) && c.router.RPC.GetWaitDuration(address) < maxFailureDelay && c.router.Pressures.IsSaturationWidespread()
+	return c.router.RPC.IsSuspected(address) && c.router.RPC.GetWaitDuration(address) < maxFailureDelay && c.router.Pressures.IsSaturationWidespread()
 }
 
 // checkUnresponsiveMember gives up an unresponsive member. Under general overload, hedgeBudget limits that.

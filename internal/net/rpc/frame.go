@@ -206,13 +206,9 @@ func (r *frameReader) readBuffer(length uint32) (*buffer.Buffer, error) {
 		return nil, nil
 	}
 	result := buffer.Allocate(int(length))
-	for rest := result.Bytes(); len(rest) > 0; rest = rest[min(len(rest), recordBytes):] {
-		// TLS reads from the socket only while it has less than one record.
-		r.socket.expectedBytes = len(rest) - 2*(recordBytes+recordOverheadBytes)
-		if _, err := io.ReadFull(r.stream, rest[:min(len(rest), recordBytes)]); err != nil {
-			result.Release()
-			return nil, err
-		}
+	if _, err := io.ReadFull(r.stream, result.Bytes()); err != nil {
+		result.Release()
+		return nil, err
 	}
 	return result, nil
 }

@@ -86,11 +86,7 @@ type isolatingConnection struct {
 
 // Read waits after the underlying read, because the isolation can begin while that read is blocked.
 func (c *isolatingConnection) Read(destination []byte) (int, error) {
-	return c.readBatch(destination, 0)
-}
-
-func (c *isolatingConnection) readBatch(destination []byte, expectedBytes int) (int, error) {
-	receivedBytes, err := readBatch(c.Conn, destination, expectedBytes)
+	receivedBytes, err := c.Conn.Read(destination)
 	if !c.network.waitUntilHealed(c.closed) {
 		return 0, net.ErrClosed
 	}

@@ -79,8 +79,6 @@ func (l tcpListener) Accept() (net.Conn, error) {
 type tcpConnection struct {
 	net.Conn
 	raw syscall.RawConn
-	// lowWatermark is the socket's SO_RCVLOWAT. It belongs to the reader.
-	lowWatermark int
 }
 
 func newTCPConnection(connection net.Conn, err error) (net.Conn, error) {
@@ -97,11 +95,6 @@ func newTCPConnection(connection net.Conn, err error) (net.Conn, error) {
 // Read and TryWrite bypass the scheduler's bookkeeping, because a system call on a non-blocking
 // socket never sleeps. In an idle process, that bookkeeping wakes the runtime's monitor thread.
 func (c *tcpConnection) Read(destination []byte) (int, error) {
-	return c.readAboveWatermark(destination, 0)
-}
-
-// readAboveWatermark returns any bytes that have arrived. Without any, it waits for lowWatermark bytes.
-func (c *tcpConnection) readAboveWatermark(destination []byte, lowWatermark int) (int, error) {
 	if len(destination) == 0 {
 		return 0, nil
 	}
@@ -109,9 +102,6 @@ func (c *tcpConnection) readAboveWatermark(destination []byte, lowWatermark int)
 	var errno syscall.Errno
 	err := c.raw.Read(func(descriptor uintptr) bool {
 		receivedBytes, errno = transferBytes(syscall.SYS_READ, descriptor, destination)
-		if errno == syscall.EAGAIN {
-			c.setLowWatermark(descriptor, lowWatermark)
-		}
 		return errno != syscall.EAGAIN
 	})
 	switch {

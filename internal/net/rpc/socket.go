@@ -38,12 +38,10 @@ type socket struct {
 	peerGreeting atomic.Pointer[wire.Greeting]
 
 	// These fields belong to the reading goroutine.
-	onReceive  func() // optional; runs after each system call that received bytes
-	readsAhead bool
-	// expectedBytes is a lower bound on the bytes of the current frame that the network has yet to deliver.
-	expectedBytes int
-	input         *buffer.Buffer
-	inputOffset   int
+	onReceive   func() // optional; runs after each system call that received bytes
+	readsAhead  bool
+	input       *buffer.Buffer
+	inputOffset int
 
 	// buffersWrites is set after the handshake. From then on Write never blocks,
 	// so no goroutine waits for the network while it holds a mutex of tls.Conn.
@@ -77,7 +75,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 }
 
 func (s *socket) receive(destination []byte) (int, error) {
-	receivedBytes, err := readBatch(s.Conn, destination, s.expectedBytes)
+	receivedBytes, err := s.Conn.Read(destination)
 	if receivedBytes == 0 {
 		return 0, wrapTransportError(err)
 	}

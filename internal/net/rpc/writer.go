@@ -272,15 +272,8 @@ func (w *frameWriter) drainQueue() error {
 	w.sendOutput(w.remainder, w.remainderOffset)
 	w.remainder, w.remainderOffset = nil, 0
 	for hasMore := true; hasMore; {
-		isLarge := len(w.batch) == 1 && len(w.batch[0].attachment.Bytes()) > maxBatchBytes
-		if isLarge {
-			setCork(w.socket.Conn, 1)
-		}
 		w.encryptBatch()
 		w.sendOutput(w.takeOutput(), 0)
-		if isLarge {
-			setCork(w.socket.Conn, 0)
-		}
 		if w.err != nil {
 			return w.err
 		}
