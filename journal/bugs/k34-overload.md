@@ -47,6 +47,19 @@ Answering without a subscription was rejected by reasoning: page reads, `lseek` 
 
 **Cost.** A writer waits up to 6.7 s for a mount that fails while it is that slow, or seconds afterwards. For 6.15 s after a failover, instead of 1.15 s, each write scans its file's registrations. That was not timed. A splice beyond the new end of a file [waits for its truncation](t87-slow-truncation-exposes-zeros.md) for as long.
 
+## Delays of a second and more
+
+A proxy delayed every connection of three real nodes and two mounts. No call gave `EIO`. These are seconds, from one run each. A call that "waits" returned only when the delay was removed, after 150 s.
+
+| One-way delay | `mkdir` | Open, write and close | Create with 1 MiB | Open and read | Write to a file that the other mount has open |
+|---|---|---|---|---|---|
+| 1 s | 28 to 31 | 28 | 41 to 44 | 96 | 8 to 15 |
+| 1.4 s | 39 | 39 | 58 to 62 | Waits | Waits |
+| 1.4 s, suddenly | 75, then 42 | 73, then 42 | 93 | Waits | Waits |
+| 2 s | 58, then waits | 58, then waits | Waits | Waits | Waits |
+
+**The wait is not fixed.** By calculation, a renewal takes 5.6 s at 1.4 s, which is about the longest grant. A longer grant would only move that limit, so a fix needs a size cache that works without a subscription.
+
 ## Expiring subscriptions
 
 A registered subscription had no expiry in 30 s at a one-way delay of 0.18 s. In its first second it ends with its leader's lease. These are the expiries of a new one, in two runs:

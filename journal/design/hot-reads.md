@@ -19,10 +19,25 @@ These numbers are from virtual time, with outbound links of 4 MiB/s (`kv/payload
 | Suppress all hedges around a node that has reported any queue | A read that is stuck in that node's disk would wait for its timeout. |
 | Report from 32 MiB of unwritten responses | Ten clients would then wait for one degraded link, which they avoid today. |
 
-**Open.**
+## Real processes
 
-- The first 128 MiB of a burst, and responses in the kernel's socket buffers, get no report and can still be hedged. They cause the 512 fetches above.
+300 mounts read one file of 32 MiB from six nodes. Four nodes had outbound links of 40 MiB/s and half a core, and two 15 MiB/s and a quarter. The slow links need 107 s for their own fragments. Each row is one run at a load average of 200 to 450, and **none had a failed read**. The code before the first fix was not run.
+
+| Code | Time, s | Bytes on the links per byte | Elections |
+|---|---|---|---|
+| The reports alone | 217 | 2.6 | 78 |
+| A read also waits while the other members are as slow, for up to 12.5 s | 217 | 2.1 | At most 5 |
+| The same, for up to 12.5 s after its last progress (kept) | 154 | 2.5 | 31 |
+
+Lost packets cause suspicions, and each made a read discard its response and fetch four fragments. `isHedgeSlower` now compares the wait with the delays of the members that decoding needs. With equal links in virtual time, six readers fetch no other fragment instead of about 100 (`TestReadsOverSaturatedLinksAreNotDecoded`). With these unequal links they still decode, and the gain is not separated from noise.
+
+In the second run, most mounts had finished after 165 s, and the tail is unexplained. 13 sessions expired in it. The two of those mounts whose logs were read completed no handshake with any node for 10 s, so they probably lacked processor time. The other runs had no expiry.
+
+**A leak.** `frameWriter.run` did not release a batch whose connection ended during the handoff, so the node lost that response memory for good (`TestEndedWriterReleasesEveryFrame`).
+
+## Open
+
+- A response in the kernel's socket buffer is sent even if its read has been hedged.
 - A node whose link is degraded looks busy once 128 MiB wait for it, and further reads then wait too.
 - A hot file is still served by the members of its few ranges.
-- The fix has not run on real machines, whose logs also had many suspicions that the reproduction lacks.
-- By reading only: `frameWriter.run` may not release a batch if its connection closes during the handoff. That would leak response memory.
+- The fixes have not run on separate machines or with 2,000 mounts.

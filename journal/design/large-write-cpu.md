@@ -19,6 +19,51 @@ Ratios to c351041, from the scorecard on an idle machine. 44c092f also has other
 A handed-off byte is written 1.69 times and read once. By calculation from [the disk's measured rates](large-write-limits.md#the-disk), that limits the
 second and third case to 1,200 MB/s while the disk is fast, to 775 on average, and to about 330 in its slow stretches.
 
+## Each miss, its floor and its redesign
+
+| Case | Result; target | Floor | Redesign that was tried |
+|---|---|---|---|
+| 1 × 4 MiB | 1.86; 2.6 | Measured: 7.9 ms in series, or 350 MB/s where the target is 410 | Late keys with a parallel commit: no gain. Chunks in four parts: slower. |
+| 16 × 1 MiB | 1.42; 1.7 | From the disk's measured rates: 330 to 1,200 MB/s | Late keys: the same rate, and about 10% less CPU time |
+| 8 × 4 MiB | 1.22; 1.3 | The same | Late keys with a parallel commit: no gain |
+| ... CPU time | 1.23; 2 | Measured: 5.9 s per GB, where the target is 7.1 | Late keys: 7 to 10%. [A record layer and cipher](tls-record-layer.md): 38% of a call, but rejected. |
+| 16 writers of one file | 2.64; 3 | Measured: two commits of 8.5 ms in series | Late keys: no gain. No compaction: 404 to 587 MB/s instead of 460 to 495. |
+| 60 nodes | 1.67 times MooseFS; 2 | [Measured](handoff-on-separate-machines.md): 4.35 GB/s, but at 2.66 the median node is only 19% idle | [Placement by credit waits](credit-wait-placement.md), kept. Fewer packets and wakeups: no gain on one machine. |
+| ... with faults | 81% and 3.9 s; 90% and 2 s | Measured: a call of 3.4 s without any fault. **The rate has no measured floor.** | No wait for a suspected member: no gain on one machine |
+
+## Four further attempts
+
+8b114a89 ("Try four changes to large writes") has them all. They ran on four shared cores, and the first two tables with an MTU of 60,000 and `GOMAXPROCS=2`.
+
+**Fewer packets and wakeups.** `TCP_CORK` joins the writes of a large frame, and `SO_RCVLOWAT` wakes its reader once in 256 KiB.
+
+| | Unchanged | Cork | Watermark |
+|---|---|---|---|
+| A call of 1 MiB at 800 Mbit/s, CPU ms | 3.4, 3.5, 3.9 | 4.1, 4.2, 4.2 | 3.2, 3.3, 3.5 |
+| ... packets | 28 to 29 | 28 | 28 |
+| At 10 Gbit/s, CPU ms | 2.8, 2.9, 2.9 | 2.9, 2.9, 3.4 | 3.0, 3.2, 3.3 |
+| ... packets | 33 | 28 | 34 |
+| A handoff by three workers, the nodes' CPU s per GB | 14.9 | 14.8 | 15.0 |
+| ... packets per 4 MiB | 557 | 509 | 558 |
+
+Neither saves time at both rates. Tunnels that cost time for each packet could favor the cork, which was not measured.
+
+**Chunks in four parts.** Coding each MiB by itself overlaps the copy, the code, the network and the disk without a streaming RPC, but needs four keys.
+
+| One worker | Unchanged | Four parts |
+|---|---|---|
+| MB/s | 125, 117 | 91, 97 |
+| The nodes' CPU s per GB | 14.1, 15.8 | 23.8, 22.4 |
+
+**No wait for a suspected member.** Twelve writers used 16 nodes with inbound links of 6 MiB/s, for 30 s. One node was killed for 20 s, and another paused for 4 s. Each cell is one run, and none had an error.
+
+| MB/s; longest call, s | Unchanged | Relocation at the first suspicion |
+|---|---|---|
+| No fault | 27.1; 3.5 | 26.1; 2.8 |
+| Faults | 20.6; 2.8 | 19.1; 3.6 |
+
+**The rest of a node's profile** is flat: AES-GCM has 10%, the external marker 6%, CRCs 5% and copies in Go 4%. A read's second CRC, for its response, has 1.1%. It could be derived from the block checksums.
+
 ## CPU time
 
 Eight workers with writes of 4 MiB, under `perf`, in seconds per handed-off GB, before the changes below:

@@ -16,4 +16,4 @@ On a saturated machine, `nereid rm -r` failed with "the outcome is EXPIRED". The
 
 A doubling timeout for attempts was rejected by reasoning: an attempt behind an unavailable anchor would hold its other locks ever longer. For the same reason, a waiter whose push times out leaves its other queues. A read stays in one queue only, as before.
 
-A request that one coordinator still repeats for over 40 s can expire, and the client then reports an unknown outcome.
+A request that one coordinator repeated for over 40 s could still expire. The leader now raises its floor only up to its oldest running or interrupted request (`TestRequestDoesNotExpireWhileItsCoordinatorRepeatsIt`). One that takes as long to reach the leader can still expire.
