@@ -60,6 +60,12 @@ A proxy delayed every connection of three real nodes and two mounts. No call gav
 
 **The wait is not fixed.** By calculation, a renewal takes 5.6 s at 1.4 s, which is about the longest grant. A longer grant would only move that limit, so a fix needs a size cache that works without a subscription.
 
+## Slow prepares (T233, not fixed)
+
+On 60 nodes with no fault, `bench populate` failed with `context deadline exceeded`. One node's prepares took 3 to 17 s to replicate. `attemptTimeout` grows only with round trips, so coordinators ended each attempt after 4.5 to 7.5 s and repeated it until the client's timeout. This is from the logs, and was not reproduced.
+
+A doubling timeout [was rejected before](../design/lock-waiter-groups.md). A prepare could instead report progress while its range applies earlier entries. That was not built.
+
 ## Expiring subscriptions
 
 A registered subscription had no expiry in 30 s at a one-way delay of 0.18 s. In its first second it ends with its leader's lease. These are the expiries of a new one, in two runs:

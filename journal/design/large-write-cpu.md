@@ -62,6 +62,8 @@ Neither saves time at both rates. Tunnels that cost time for each packet could f
 | No fault | 27.1; 3.5 | 26.1; 2.8 |
 | Faults | 20.6; 2.8 | 19.1; 3.6 |
 
+**Other interfaces,** with 300 MB and two runs each, in MB/s: `nereid cp` wrote 274 and 359, and read 610 and 426. The Go client wrote 269 and 298, and read 584 and 700. Neither was changed.
+
 **The rest of a node's profile** is flat: AES-GCM has 10%, the external marker 6%, CRCs 5% and copies in Go 4%. A read's second CRC, for its response, has 1.1%. It could be derived from the block checksums.
 
 ## CPU time
