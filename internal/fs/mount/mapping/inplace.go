@@ -22,16 +22,7 @@ func (f *mappedFile) updateInPlace(ctx context.Context, interval pagereads.Inter
 	updates, err := f.updateCopies(ctx, interval)
 	defer f.beginBlockingStep()()
 	for _, update := range updates {
-		f.mutex.Lock()
-		if update.page.supplySequence != update.supplySequence {
-			update.runs = nil // The kernel has read the page again.
-		}
-		f.mutex.Unlock()
-		for _, run := range update.runs {
-			// The kernel reads the copy once it has the lock of the page. If a page read has that first, it gets the bytes of that read.
-			err = errors.Join(err, describeKernelError("update a page", f.inode,
-				f.server.connection.StorePages(f.nodeID, update.offset+int64(run.startIndex), update.page.data[run.startIndex:run.endIndex])))
-		}
+		err = errors.Join(err, describeKernelError("update a page", f.inode, f.storeRuns(update)))
 		f.mutex.Lock()
 		f.pages.endUpdate(update.page)
 		f.changed.Broadcast()
@@ -41,6 +32,56 @@ func (f *mappedFile) updateInPlace(ctx context.Context, interval pagereads.Inter
 		f.dropPages(interval)
 	}
 	return err
+}
+
+// storeRuns gives the runs of update to the kernel, unless that reads their page again first. A program can
+// then see the new bytes and replace them at once, and a later notification would undo its store.
+func (f *mappedFile) storeRuns(update pageUpdate) error {
+	buffer, err := acquireStoreBuffer()
+	if err != nil {
+		return err
+	}
+	defer buffer.release()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.pages.copies[update.offset] != update.page || update.page.supplySequence != update.supplySequence {
+		return nil
+	}
+	if f.runningStores == nil {
+		f.runningStores = map[*storeBuffer]int64{}
+	}
+	f.runningStores[buffer] = update.offset
+	defer delete(f.runningStores, buffer)
+	// The notification of an earlier update can get the lock of the page after this one.
+	for running, offset := range f.runningStores {
+		if offset == update.offset {
+			err = errors.Join(err, running.setContent(update.page.data))
+		}
+	}
+	f.mutex.Unlock()
+	for runs := update.runs; err == nil && len(runs) > 0; runs = runs[1:] {
+		err = f.server.connection.StorePages(f.nodeID, update.offset+int64(runs[0].startIndex), buffer.memory[runs[0].startIndex:runs[0].endIndex])
+	}
+	f.mutex.Lock()
+	if _, isRunning := f.runningStores[buffer]; !isRunning {
+		return nil
+	}
+	return err
+}
+
+// endUpdatesLocked precedes the supply of the page at pageOffset, whose lock its page read holds.
+func (f *mappedFile) endUpdatesLocked(pageOffset int64) {
+	if page := f.pages.copies[pageOffset]; page != nil && page.retrievalCount > 0 && page.length > 0 {
+		f.recordFailureLocked(errUndecidedStore)
+	}
+	for buffer, offset := range f.runningStores {
+		if offset == pageOffset {
+			if err := buffer.cancelStores(); err != nil {
+				f.recordFailureLocked(err)
+			}
+			delete(f.runningStores, buffer)
+		}
+	}
 }
 
 // updateCopies reads interval into the copies of its pages.

@@ -2,7 +2,6 @@ package mapping
 
 // pageCopy holds a page as the kernel has it, without the stores that it has yet to write back.
 type pageCopy struct {
-	// data is never reallocated, because a notification can be about to read it.
 	data []byte
 	// length counts the bytes that are within the file. The others are zero in data, and a store to them is ignored.
 	length int

@@ -101,6 +101,7 @@ func (f *mappedFile) supplyPages(read *pagereads.Read, view *fs.View, data []byt
 	for pageOffset, content := range splitPages(data, offset) {
 		f.pages.setFingerprint(pageOffset, view.GetFingerprint(pageOffset, pageOffset+pageLength))
 		if f.needsCopies {
+			f.endUpdatesLocked(pageOffset)
 			f.pages.copyPage(pageOffset, content)
 		}
 	}

@@ -40,6 +40,8 @@ type updateState struct {
 	// blockingStepCount counts the steps of beginBlockingStep, of which the last began at blockingStepTime.
 	blockingStepCount atomic.Int32
 	blockingStepTime  time.Time
+	// runningStores has the offset of the page for each call of storeRuns that has not been canceled.
+	runningStores map[*storeBuffer]int64
 }
 
 // Refresh implements fs.Cache.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ const blockingPollInterval = 2 * time.Millisecond
 
 // maxHeldWritebackCount is the number of slots that writebacks keep while the drop of another file may need them.
 const maxHeldWritebackCount = 8
+
+// errUndecidedStore reports a possible loss: a writeback had the former value of an updated byte, which a program may have stored again.
+var errUndecidedStore = errors.New("a page was dropped between its writeback and the comparison with a concurrent write")
 
 // writebackState is the part of mappedFile that holds the stores between their writeback and their commit.
 type writebackState struct {
@@ -144,7 +148,7 @@ func (f *mappedFile) queueStoresLocked(credentials fs.Credentials, data []byte, 
 	return queued, ambiguousPages
 }
 
-// retrieveStores queues the stores to the updated bytes of page, which is at offset. If the kernel has dropped the page, the update wins.
+// retrieveStores queues the stores to the updated bytes of page, which is at offset. If the kernel has dropped the page, it records a failure.
 func (f *mappedFile) retrieveStores(credentials fs.Credentials, page *pageCopy, offset int64) (queued []chan struct{}) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -161,6 +165,8 @@ func (f *mappedFile) retrieveStores(credentials fs.Credentials, page *pageCopy, 
 		isDecided = page.supplySequence == supplySequence && page.updateSequence == updateSequence
 		if isDecided && len(content) > 0 && f.pages.copies[offset] == page {
 			queued, _ = f.queueStoresLocked(credentials, content, offset, fromRetrieval)
+		} else if isDecided && page.length > 0 {
+			f.recordFailureLocked(errUndecidedStore)
 		}
 	}
 	page.retrievalCount--
