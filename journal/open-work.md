@@ -4,24 +4,23 @@ Each target, its last measurement and what remains. [Known issues](../docs/known
 
 ## Broken, in the order to fix
 
-The losses and wrong answers are limits in the [failure model](../docs/failure-model.md), each by a judgement that its entry explains. T228 to T232 have no expected failure.
+N16 and K15 are limits in the [failure model](../docs/failure-model.md). T28, T222, T223, T228, T229, T232, T233 and the rest of N36 have no expected failure.
 
 `make test` needs about 25 GB of free disk space at its peak.
 
 | Kind | ID | State |
 |---|---|---|
-| Collapse | T228 | 2,010 mounts reach 3,000 calls/s. [The diagnosis](design/many-mounts.md) has the ordered steps. |
-| Failed calls | T229 | 1,317 of 2,010 reads of one file gave `EIO`. [The fix](design/hot-reads.md) has run only in virtual time. |
-| Failed operation | T230 | Its test's [timing was changed](design/test-changes.md) instead of the product |
-| Loss | N16 | An asynchronous read into a mapping loses its bytes at an expiry, without an error. The kernel reports no pin. |
-| Loss | | [An LMDB transaction that outlives its lost lock](bugs/lost-lock-of-shared-memory.md) can overwrite later commits. Reasoned, not reproduced. A fence on all files of a process was rejected. |
-| Wrong answer | K15, formerly T138 | A cut-off mount that needs [over 5 s to drop its pages](design/expiry-margin.md) has stale mappings. Some bound is unavoidable, but 5 s is a choice. |
-| Loss | | `cp -r --update` can replace a concurrent change of a local file where there is no `RENAME_EXCHANGE`, or no lease reveals the writer |
-| Access | | A single-file `nereid cp` replaces its destination as `mv` does, so an ACL that denied a user is gone. That is the released behavior for modes, and was only documented. |
+| Wrong answer | | A stale mapped byte in `TestSimultaneousSyncs…` on an emulated, starved Linux 6.12 is unexplained |
+| Collapse | T228 | With lease proxies, 2,010 mounts still reach only [3,200 to 5,400 calls/s](design/handoff-on-separate-machines.md#the-third-answer) |
+| Failed calls | T229 | 157 of 2,010 reads of one file gave `EIO`, after [a first fix](design/hot-reads.md) |
+| Failed calls | T233 | Without a fault, `bench populate` failed behind the slow prepares of two nodes |
+| Loss | N16 | An asynchronous read into a mapping loses its bytes at an expiry, without an error. e18de27 reported `EIO` instead, but also failed the concurrent test with faults in 7 of 7 runs, and was reverted. **Left to try:** that commit without its guess from a FUSE descriptor beside an AIO context. |
+| Fixed, lightly tested | | LMDB and SQLite after a lost lock (c041348), and a late page update that undid a mapped store during an expiry. For the second, forced expiries lost a store in 12 of 12 runs before. Afterwards one passed, and five timed out without a loss. |
+| Wrong answer | K15, formerly T138 | A cut-off mount that needs [over 5 s to drop its pages](design/expiry-margin.md) has stale mappings. Some bound is unavoidable, but 5 s is a choice. Pausing the mapping processes harms them. |
 | Failed calls | N36, T91, T223 | Regressions of the size cache and the read gate. N36 fell from 40 of 4,443 splices to 28 of 5,368, and [has no known fix](design/size-cache.md). Its rest has no test. |
 | Failed calls | K34 | At 1.4 s of latency, writes gave `EIO` and a read hung for over 260 s. A request that its coordinator repeats for over 40 s can end as `EXPIRED`. |
 | Stalls | T113, T222 | No error in the last runs. A slow link stalls calls for 4 to 8 s, and for the whole fault if another node is down. A half-open connection stalls them for 6 s. |
-| Failed calls | T44, T26, T142, K20, N19, T13, T102, T204, T231, T232 | Not worked on |
+| Failed calls | T44, T26, T142, K20, N19, T13, T102, T204, T28, T232 | Not worked on |
 
 ## Losses and wrong answers
 
@@ -29,11 +28,11 @@ The losses and wrong answers are limits in the [failure model](../docs/failure-m
 |---|---|---|
 | Mount changes A to E, and explicit restores | Built. T221 and T118 are fixed. The rests of N16 and T138, and K14, K18 and T57, are in the failure model. | SQLite's WAL mode, HDF5, conda and Java were not tried by hand after T221's fix |
 | Each fix has a test that fails in version 3 | Most were seen failing | Not seen for T25, T82, T165, T175, G5 and the start-up refusals. The restore table does not compile on version 3. |
-| The defect scripts, without `load/` | 108 of 114 at f1b3218; none shows its bug | `k1_append_flags_unreadable`, `k3_failed_aio_truncates_appends` and `failed_append_then_plain_overwrite` end in the intended refusal. `restored_cluster_reuses_inodes` is ported. `renewal_ignores_replaced_nodes` stops at an expired admin certificate (K39); a copy that renews it passes. `restore_without_birth_times` failed its set-up in one run of five. |
+| The defect scripts, without `load/` | 108 of 114 near f4ef64c, with changes that were not merged; none shows its bug | `k1_append_flags_unreadable`, `k3_failed_aio_truncates_appends` and `failed_append_then_plain_overwrite` end in the intended refusal. `restored_cluster_reuses_inodes` is ported. `renewal_ignores_replaced_nodes` stops at an expired admin certificate (K39); a copy that renews it passes. `recover_frees_last_copies` fails its set-up. |
 | The promises under faults, by an independent tester | 546,839 recorded calls from bcf9fd4 to f1b3218: no violation, and one undecided history. A stale read of immutable files ended with the removal of their page cache. At 7df147d, 423,151 calls with 24 power cuts of all nodes had no violation, two undecided histories and a clean `fsck`. | One violation of another check lost its text; five repeats showed only T232. No test had a live client that cannot pin. Tables that were damaged after power cuts are attributed to a harness that mounted its image twice; 67 cuts without that had none. |
 | pjdfstest | 8,798 of 8,798 at d08293f | |
 | The concurrent test with faults, 20 minutes | Seven seeds of 3 minutes at f1b3218 | |
-| The mount's tests on Linux 6.1 and 6.12 | Subsets only. Three timed out on 6.1 under emulation. | The full runs |
+| The mount's tests on Linux 6.1 and 6.12 | On starved emulators. 6.1: 215 passed, 94 skipped, 8 failed, 95 not run. 6.12: 331, 22, 16 and 43. | Nine failures were not read. Rerun on 6.12 `WriteIsVisibleAtOnce`, `ReadIsNeverTorn`, `MappingsOnTwoMountsMergeStoresToOnePage`, `FailedAsynchronousWriteKeepsAppendsOfOthers` and `EvictionOfPageCopiesLosesNoStore`. |
 | The mount in 12,000 lines | About 18,300, in the design's packages | 6,300 lines |
 | One tester each for the mount and restores | 6 and 9 finds, each with a fix or a row | Only their fixers have rechecked most fixes. Client configurations still pin no cluster ID. |
 | Formats 1 to 3 open whole, also restored | Tested in CI | Regenerate the fixture of format 4 before its release: it predates the store states |
@@ -42,7 +41,7 @@ The losses and wrong answers are limits in the [failure model](../docs/failure-m
 
 | Target | Last result | Remains |
 |---|---|---|
-| 300 writes of 4 GB with faults and no error | [Met once](design/overload-at-scale.md) at c258fad | Repeat with `--keep-files` for `fsck`, and with faults throughout the commits |
+| 300 writes of 4 GB with faults and no error | [Met](design/overload-at-scale.md) at c258fad and f47d000 | `fsck` ran with `--metadata-only` |
 | 480 streams: no call over 2 s | 5.1 s in 80 s of load on 60 nodes at bcf9fd4, with many brief suspicions | The slowest machines |
 | Both load scripts five times in a row | Streams: five of five, and once since the speed work. Large writes: no error in the last runs. | Five of each on one final build |
 | Saturated links: 45 MiB/s, at most 1.6 bytes per byte | 128 writers: 60.5 at 1.50. Four writers: 39.9 and 47.7, on a busy machine. | Repeat on a quiet one |
@@ -98,28 +97,28 @@ The scorecard ran three times on each of c351041 and 44c092f, alternately. [Perf
 | Target | Last result | Remains |
 |---|---|---|
 | [No node above 1.5 times the median](design/load-placement.md) | 1.06 to 1.29 in CPU time on nine nodes | Logs and chunks count as no load |
-| [Upkeep under 10% of a core](design/mount-upkeep.md) | About 2 cores | Renewals relayed in batches |
+| [Upkeep under 10% of a core](design/mount-upkeep.md) | About 2 cores before the lease proxies | Measure with 2,000 real mounts |
 | [One directory and one log at 2.5 times; fair queues](design/one-directory.md) | About 1.1 times. A quiet client slows 2 to 2.9 times instead of 6 to 7. | 300 appenders are unmeasured |
-| Repair and scrub | The scrub is in disk order, and `status` gives the rates | Repair in disk order, and every measurement with hard disks |
+| Repair and scrub | The scrub is in disk order, and `status` gives the rates. Backfill in disk order was tried on modeled hard disks, and removed. | Real hard disks |
 | 20,000 deletions/s | 400,000 orphans in 98 s, the last 157,000 in 10 s, on a busy machine | One node still reclaims a directory's orphans |
 | [Merges](design/range-merges.md) | 1,500 seeds with 15,618 merges, and 347 merges of real processes under faults: no violation | A small, busy data range can merge and split every 10 minutes |
-| 2,000 real mounts | T228 and T229 | 80 million files, 30 minutes of `bench mixed`, and `docs/scaling.md`, which has mostly figures of format 1 |
+| 2,000 real mounts, 80 million files | T228, T229 and T233 | 30 minutes of `bench mixed`, and `docs/scaling.md`, which has mostly figures of format 1 |
 
 ## Projects
 
 | Target | Last result | Remains |
 |---|---|---|
-| [Usage and quotas](design/usage-and-quotas.md) | Writers stop in 1.1 to 3.7 s. `usage` takes under 0.07 s at 10 million inodes. | T231. A slow stream can take 7.5 s, by calculation, and mapped stores are exempt. |
+| [Usage and quotas](design/usage-and-quotas.md) | Writers stop in 1.1 to 3.7 s. `usage` takes under 0.07 s at 10 million inodes. | Mapped stores are exempt |
 | ACLs | 9,600 random calls agree with ext4 | They need `nereid acl enable` and a remount |
 | Commands for ordinary users, and deployment | Built | No RHEL kernel, RPM distribution or kubelet was tested. The RPM names no license. |
-| An independent tester | Four finds. One is fixed, one is T231, and two are the replacement by `nereid cp` above. | Those three |
+| An independent tester | Four finds, all fixed | |
 
 ## Snapshots
 
 | Target | Last result | Remains |
 |---|---|---|
 | The commands, `.snapshots`, `cp -r`, `rm -r` and the manual's procedures | Built, and tested in CI | |
-| The history check and the simulation | 183 snapshots under skewed clocks, and 200 seeds in CI: no violation | The soak does not detect a missing pause, and one seed had 183 slow calls on a busy machine. Invariant 2 has no planted bug. |
+| The history check and the simulation | 183 snapshots under skewed clocks, and 200 seeds in CI: no violation | The soak does not detect a missing pause, and one seed had 183 slow calls on a busy machine. |
 | Space returns, also on full disks | Met on three nodes | A tester once saw 31 inodes 75 s after removing everything |
 | Creation under 3 s with 10,000 ranges under load | 0.12 s in virtual time | Real time, and the cost of 11 snapshots |
 | `cp -r` 50 times `rsync`; `rm -r` 20 times | 98 and 116 times, in one run each on a busy machine | Three alternating runs |
@@ -128,6 +127,8 @@ The scorecard ran three times on each of c351041 and 44c092f, alternately. [Perf
 ## Structure and documents
 
 - Done: `logclient`, `chunkclient`, `capacity`, `identity`, `quorum`, `liveness`, status collection in `monitor`, the known issues, the failure model, the README, the page for pipeline authors and this journal's index.
-- Remains: splitting `Replica`, `cluster/recovery`, `statemachine`, the ambiguous terms, six backoffs and the other duplicates, the race exclusions and the known-bug scripts.
+- Done since: [the parts of `Replica`](design/structure-split.md), `cluster/recovery`, `statemachine`, the terms, and one backoff.
+- Remains: seven types with 77 to 117 methods, the five race exclusions and the known-bug scripts.
+- Built too late to be checked, and not in the history: checkpoints that the nodes of a log compute (4.6 network bytes per byte instead of 5.2), and a prefetch for traversals (`du` 1.5 times as fast).
 - Not run on this code: both strict one-hour soaks, all planted bugs, and the figures for the Go client, `nereid cp`, MooseFS on one machine and e316b22.
 - `TestManyStreamsFitInTheMemoryOfOneMount` peaks near 200 MiB against a limit of 256. `.ci/run` took 18.5 minutes beside other load.

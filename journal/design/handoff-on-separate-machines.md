@@ -44,3 +44,13 @@ With 67 mounts on each worker, at bcf9fd4:
 Lease proxies were built against counts on one machine, which cannot load 2,000 mounts. With 80 million files on the same 90 machines, do they end the collapse, and what is the next limit? Do 2,010 mounts read one file without an error, and survive 30 minutes of `bench mixed` with failing nodes and a failed domain?
 
 The handoff has only single runs, and none of c351041. What are its ratios when the three systems alternate three times on the same machines?
+
+## The third answer
+
+**No.** [Scaling](../../docs/scaling.md#2000-mounts) has the figures, from bd56aec with ten failure domains.
+
+- With lease proxies, the median call fell from 0.9 to 0.12 s, but the rate stayed near 3,000/s and the p99 rose from 6.3 to 25 s. The tree was 133 times larger, so this is not the effect of the proxies alone.
+- The only processor sample is from the start of a warm-up: the busiest node was 33% idle, and the median node 69%. It does not show the bottleneck.
+- In three minutes, which end with the start of the reference read, the mounts' logs named two nodes 34,000 and 22,000 times, and the third 6,700 times. Profile those two next.
+- 157 reference reads gave `EIO`, against 1,317 before.
+- `bench mixed` was not run.
