@@ -3,6 +3,8 @@ package delegation
 import (
 	"sync"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/base/prototype"
 )
 
 const (
@@ -29,7 +31,7 @@ func (t *longWriteTracker) beginWrite(length int64) (suitsLog bool) {
 		return true
 	}
 	isBusy := t.addActiveWrites(1)
-	return length <= maxRecordLength && !isBusy
+	return length <= maxRecordLength && (!isBusy || prototype.LogsLongWrites)
 }
 
 func (t *longWriteTracker) endWrite(length int64) {

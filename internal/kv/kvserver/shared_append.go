@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/base/prototype"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -29,6 +30,9 @@ type appendBatcher = concurrent.Batcher[appendKey, *wire.Transaction, *wire.Outc
 type queuedAppend = concurrent.Queued[*wire.Transaction, *wire.Outcome]
 
 func newAppendBatcher() *appendBatcher {
+	if prototype.SerializesAppends {
+		return &appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength}
+	}
 	return &appendBatcher{MaxSlotCount: maxRunningAppendCount, MaxBatchLength: wire.MaxSharedAppendLength}
 }
 
