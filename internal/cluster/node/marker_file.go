@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/base/prototype"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/directio"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -27,7 +26,9 @@ const (
 	slotEndOffset    = 8
 	slotSaltOffset   = 16
 	slotHeaderBytes  = 20
-	slotCount        = 2
+	// slotBytes bounds what a sync writes to the system disk. See journal/design/parallel-marker.md.
+	slotBytes = 32 << 10
+	slotCount = 2
 
 	markerKeyBytes = 32
 )
@@ -83,9 +84,6 @@ func createMarkerFile(fileSystem vfs.FS, path, keyPath string) (_ *markerFile, e
 	return f, nil
 }
 
-// slotBytes bounds what a sync writes to the system disk.
-var slotBytes = map[bool]int{false: 32 << 10, true: 256 << 10}[prototype.CopiesLongFrames]
-
 // canHold reports whether a record can include the content of frame.
 func (f *markerFile) canHold(frame wal.PendingFrame) bool {
 	return frame.Content != nil && slotHeaderBytes+len(frame.Content)+f.cipher.Overhead() <= slotBytes
@@ -106,7 +104,7 @@ func (f *markerFile) encodeRecord(frame wal.PendingFrame) {
 }
 
 func (f *markerFile) writeRecord() error {
-	_, err := f.file.WriteAt(f.blocks, f.nextSlotIndex*int64(slotBytes))
+	_, err := f.file.WriteAt(f.blocks, f.nextSlotIndex*slotBytes)
 	if err == nil {
 		err = f.file.SyncData()
 	}
@@ -123,7 +121,7 @@ func readMarkerFile(fileSystem vfs.FS, path, keyPath string) (latest wal.Pending
 	keyCipher, keyErr := readMarkerCipher(fileSystem, keyPath)
 	for slot := range slices.Chunk(content[:len(content)/slotBytes*slotBytes], slotBytes) {
 		length, end := binary.LittleEndian.Uint32(slot[slotLengthOffset:]), wal.Position(binary.LittleEndian.Uint64(slot[slotEndOffset:]))
-		isIntact := slotHeaderBytes <= length && int(length) <= slotBytes && binary.LittleEndian.Uint32(slot) == wire.UpdateChecksum(0, slot[slotLengthOffset:length])
+		isIntact := slotHeaderBytes <= length && length <= slotBytes && binary.LittleEndian.Uint32(slot) == wire.UpdateChecksum(0, slot[slotLengthOffset:length])
 		if !isIntact || end < latest.End {
 			continue
 		}

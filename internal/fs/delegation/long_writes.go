@@ -3,8 +3,6 @@ package delegation
 import (
 	"sync"
 	"time"
-
-	"github.com/nereidfs/nereid/internal/base/prototype"
 )
 
 const (
@@ -31,7 +29,7 @@ func (t *longWriteTracker) beginWrite(length int64) (suitsLog bool) {
 		return true
 	}
 	isBusy := t.addActiveWrites(1)
-	return length <= maxRecordLength && (!isBusy || prototype.LogsLongWrites)
+	return length <= maxRecordLength && !isBusy
 }
 
 func (t *longWriteTracker) endWrite(length int64) {

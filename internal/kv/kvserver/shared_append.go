@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
-	"github.com/nereidfs/nereid/internal/base/prototype"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -30,9 +29,6 @@ type appendBatcher = concurrent.Batcher[appendKey, *wire.Transaction, *wire.Outc
 type queuedAppend = concurrent.Queued[*wire.Transaction, *wire.Outcome]
 
 func newAppendBatcher() *appendBatcher {
-	if prototype.SerializesAppends {
-		return &appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength}
-	}
 	return &appendBatcher{MaxSlotCount: maxRunningAppendCount, MaxBatchLength: wire.MaxSharedAppendLength}
 }
 

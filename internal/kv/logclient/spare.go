@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/base/prototype"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -48,7 +47,7 @@ func (w *Writer) addPendingBytesLocked(byteCount int) {
 		if t.pendingBytes-byteCount >= busyPendingBytes {
 			t.busyTime = now
 		}
-		if !prototype.CodesRecords && w.spare == nil && !w.needsAllMembers && t.isBusyLocked(now) && w.countRefusals() == 0 {
+		if w.spare == nil && !w.needsAllMembers && t.isBusyLocked(now) && w.countRefusals() == 0 {
 			w.setSpareLocked(w.chooseSpareLocked(now))
 			wasIdle = true
 		}

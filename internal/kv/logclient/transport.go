@@ -114,9 +114,6 @@ func (c *logCall) addRecords(member *logMember) {
 	request := &wire.LogAppend{Log: member.writer.log, TruncatedSequence: member.writer.truncatedSequence, PreviouslySentSequence: member.writer.sentSequence}
 	for ; len(records) > 0 && !c.isFull(); records = records[1:] {
 		record := records[0]
-		if record.fragments != nil {
-			record = record.fragments[slices.Index(member.writer.members, member)]
-		}
 		if c.hasOmittedRecord = c.dataBytes+len(record.data) > maxLogCallBytes; c.hasOmittedRecord {
 			break
 		}

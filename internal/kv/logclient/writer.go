@@ -2,14 +2,12 @@ package logclient
 
 import (
 	"context"
-	"crypto/subtle"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/base/prototype"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -23,35 +21,6 @@ var retryBackoff = backoff.Exponential{Initial: 250 * time.Microsecond, Max: 50 
 type pendingRecord struct {
 	header *wire.LogRecord
 	data   []byte
-	// fragments is nil, or has what each member gets instead.
-	fragments []pendingRecord
-}
-
-func splitRecord(header *wire.LogRecord, data []byte) (fragments []pendingRecord) {
-	var parts [wire.LogNodeCount][]byte
-	if prototype.CodesRecords {
-		parts = [...][]byte{data[:len(data)/2], data[len(data)/2:], make([]byte, len(data)/2)}
-		subtle.XORBytes(parts[2], parts[0], parts[1])
-	} else if !prototype.OmitsData {
-		return nil
-	}
-	for _, part := range parts {
-		partHeader := header.CloneVT()
-		partHeader.Checksum = wire.ComputeChecksum(part)
-		fragments = append(fragments, pendingRecord{header: partHeader, data: part})
-	}
-	return fragments
-}
-
-// pollChannel returns when changed is closed, or after 3 ms.
-func pollChannel(changed <-chan struct{}) {
-	for startTime := time.Now(); time.Since(startTime) < 3*time.Millisecond; {
-		select {
-		case <-changed:
-			return
-		default:
-		}
-	}
 }
 
 // sequenceSpan is an inclusive interval of records.
@@ -150,7 +119,7 @@ func (w *Writer) Append(record *wire.LogRecord) {
 	}
 	if w.err == nil {
 		w.observeAppendLocked(len(record.Data))
-		w.records, w.lastSequence = append(w.records, pendingRecord{header, record.Data, splitRecord(header, record.Data)}), record.Sequence
+		w.records, w.lastSequence = append(w.records, pendingRecord{header, record.Data}), record.Sequence
 		w.addPendingBytesLocked(getPendingBytes(record.Data))
 		for _, member := range w.members {
 			member.enqueueLocked()
@@ -174,9 +143,6 @@ func (w *Writer) Wait(ctx context.Context, sequence uint64) error {
 		changed, err := w.checkSequence(sequence, stallDuration)
 		if changed == nil {
 			return err
-		}
-		if prototype.RunsToCompletion {
-			pollChannel(changed)
 		}
 		if timer == nil {
 			timer = time.NewTimer(logQuorumTimeout)
@@ -246,9 +212,6 @@ func (w *Writer) Truncate(sequence uint64) (borrowedSequence uint64) {
 
 // ListRecipients returns the nodes that have been sent every untruncated record up to sequence, and have failed to store none.
 func (w *Writer) ListRecipients(sequence uint64) (nodeIDs []uint64) {
-	if prototype.CodesRecords || prototype.OmitsData {
-		return nil
-	}
 	w.transport.mutex.Lock()
 	defer w.transport.mutex.Unlock()
 	for _, member := range w.members {
@@ -311,9 +274,6 @@ func (w *Writer) advanceLocked() {
 		}
 	}
 	slices.Sort(sequences)
-	if prototype.CodesRecords {
-		sequences[1] = sequences[0]
-	}
 	// A truncated record is no longer sent, and its checkpoint has made it durable and visible.
 	if sequence := max(sequences[len(sequences)-wire.LogQuorum], w.truncatedSequence); sequence > w.quorumSequence {
 		byteCount := 0

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/base/prototype"
 )
 
 // BatchedCall is one of the calls that the handler of HandleBatches answers together.
@@ -86,12 +85,6 @@ func (b *callBatcher) addCall(call *serverCall) {
 	defer b.mutex.Unlock()
 	if b.waitingCalls = append(b.waitingCalls, call); !b.isHandling {
 		b.isHandling = true
-		if prototype.RunsToCompletion {
-			b.mutex.Unlock()
-			b.handleWaitingCalls()
-			b.mutex.Lock()
-			return
-		}
 		b.startStep(b.handleWaitingCalls)
 	}
 }

@@ -1,11 +1,6 @@
 package wal
 
-import (
-	"math"
-	"time"
-
-	"github.com/nereidfs/nereid/internal/base/prototype"
-)
+import "math"
 
 // syncGroup is the callers of SyncTo that wait for one frame. The first of them writes it.
 // Each caller wakes once, and none waits for a write that it does not need.
@@ -62,10 +57,6 @@ func newSyncGroup() *syncGroup {
 
 // runSyncGroup writes the frame of currentGroup, and makes nextGroup current.
 func (l *Log) runSyncGroup() {
-	if prototype.SpacesSyncs {
-		time.Sleep(2*time.Millisecond - time.Since(l.syncTime))
-		l.syncTime = time.Now()
-	}
 	l.mutex.Lock()
 	if l.err == nil {
 		l.err = l.writeOldestFrame()

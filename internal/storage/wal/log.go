@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -40,7 +39,6 @@ type Config struct {
 
 // Log is safe for concurrent use once Recover has returned.
 type Log struct {
-	syncTime time.Time
 	config   Config
 	segments *segmentSet
 	// end is the position after the last record, and changes under mutex.
