@@ -7,7 +7,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -31,11 +30,6 @@ type ExtentCommit struct {
 	Timestamp int64
 	// Sources is nil to keep every byte inline, for which the replicas of Inode have withheld space.
 	Sources *SourceAllocator
-	// Records, if not nil, are those from which Extents come. The nodes in LogNodeIDs probably have them.
-	Records    *wire.RecordInterval
-	LogNodeIDs []uint64
-	// OnColocation, if not nil, is called when a stripe is relocated to a range that has more of LogNodeIDs. Calls may be concurrent.
-	OnColocation func()
 	// FirstOperation precedes the writes, and has the only conditions.
 	FirstOperation *wire.Operation
 	// Grant, if not nil, asks for a delegation. The commit then gives the header a new timestamp, also without Extents.
@@ -70,8 +64,7 @@ func (s *Store) commitRuns(ctx context.Context, commit ExtentCommit, stagedLengt
 			return nil, err
 		}
 		defer stage.end()
-		stage.isCheckpoint, stage.logged = true, chunkclient.LoggedBytes{Records: commit.Records, NodeIDs: commit.LogNodeIDs}
-		stage.onColocation = commit.OnColocation
+		stage.isCheckpoint = true
 		staged, err := stage.stageRuns(ctx, commit, stagedSpans)
 		if err != nil {
 			return nil, err

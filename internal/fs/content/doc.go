@@ -32,8 +32,7 @@
 // that is leaderless, incomplete, full or under pressure, a staging relocates the stripe:
 // it draws a new source ID and a random stripe number (placement.go). A failed attempt
 // does the same (stage_attempt.go). The callers of a staging know only their original
-// sources, and its sourceMap translates their extents at the commit. A checkpoint also
-// relocates a stripe to the nodes of its log, which need not be sent their fragments (colocation.go).
+// sources, and its sourceMap translates their extents at the commit.
 //
 // The key of a failed attempt is in no extent, so resolve leaves it marked, and settle
 // deletes it once the commit record has gone. A Transaction can likewise abandon

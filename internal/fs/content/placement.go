@@ -68,9 +68,6 @@ type placementRequest struct {
 	failedAttempts []*wire.Extent
 	// intervalCount is that of the staging's sourceMap, which each relocation may raise.
 	intervalCount int
-	// logNodeIDs have the bytes of intent. onColocation is nil, or allows a relocation to them (colocation.go).
-	logNodeIDs   []uint64
-	onColocation func()
 }
 
 // rangeRating describes the range of one candidate.
@@ -89,8 +86,6 @@ type stripePlacer struct {
 	relocation Relocation
 	// rateRange rates the range of group, which is unusable if it contains one of failedGroups.
 	rateRange func(ctx context.Context, group uint64, failedGroups []uint64) (rangeRating, error)
-	// findCachedRoute returns nil if the range of group is unknown.
-	findCachedRoute func(group uint64) *wire.Route
 	// locations holds the relocated stripes. A location belongs to one key, so it stages each offset only as often as the original source would.
 	locations *lru.Cache[stripeKey, location]
 }
@@ -98,7 +93,7 @@ type stripePlacer struct {
 func newStripePlacer(client *kvclient.Client, chunks *chunkclient.Client, relocation Relocation) *stripePlacer {
 	locations, _ := lru.New[stripeKey, location](maxCachedLocationCount) // Only a non-positive capacity fails.
 	rater := &rangeRater{kv: client, chunks: chunks, router: kvclient.NewRouter(client)}
-	return &stripePlacer{relocation: relocation, rateRange: rater.rateRange, findCachedRoute: rater.router.Routes.Find, locations: locations}
+	return &stripePlacer{relocation: relocation, rateRange: rater.rateRange, locations: locations}
 }
 
 // placeIntent returns request.intent at the source interval that the next attempt must stage, or nil if it knows no usable range.
@@ -119,13 +114,6 @@ func (p *stripePlacer) placeIntent(ctx context.Context, request placementRequest
 	mayOptimize := request.intervalCount < maxMappedIntervalCount/2
 	mustLeave := !rating.isHealthy || rating.suspectCount > 0 || p.relocation == RelocateAlways && !isRelocated && mayOptimize
 	mayRelocate := p.relocation != RelocateNever && hasRoom && !rating.isSpaceClosed
-	if mayRelocate && mayOptimize && !mustLeave && !isRelocated && request.allowsColocation() {
-		if candidate, candidateRating := p.drawColocation(ctx, request, current); candidate.sourceID != 0 && candidateRating.cost <= 2*rating.cost {
-			p.locations.Add(key, candidate)
-			request.onColocation()
-			current, rating = candidate, candidateRating
-		}
-	}
 	if mayRelocate && (mustLeave || rating.cost > 0 && mayOptimize) {
 		if candidate, candidateRating := p.drawLocation(ctx, request); candidate.sourceID != 0 && (mustLeave || 2*candidateRating.cost < rating.cost) {
 			p.locations.Add(key, candidate)
@@ -143,12 +131,14 @@ func (p *stripePlacer) placeIntent(ctx context.Context, request placementRequest
 func (p *stripePlacer) drawLocation(ctx context.Context, request placementRequest) (best location, bestRating rangeRating) {
 	ctx, cancel := context.WithTimeout(ctx, drawTimeout)
 	defer cancel()
+	const firstIndex = schema.FirstRelocatedOffset / schema.StripeSize
 	requiredCount := candidateCount
 	if len(request.failedAttempts) > 0 {
 		requiredCount = retryCandidateCount
 	}
 	for drawCount, healthyCount := 0, 0; drawCount < maxDrawCount && healthyCount < requiredCount; drawCount++ {
-		drawn := location{randomid.Generate(), drawShift(request.intent)}
+		index := firstIndex + rand.Int64N(firstIndex)
+		drawn := location{randomid.Generate(), (index - request.intent.SourceOffset/schema.StripeSize) * schema.StripeSize}
 		rating, err := p.rateLocation(ctx, request, drawn)
 		if err != nil || !rating.isHealthy {
 			continue
@@ -158,12 +148,6 @@ func (p *stripePlacer) drawLocation(ctx context.Context, request placementReques
 		}
 	}
 	return best, bestRating
-}
-
-// drawShift returns the location.shift that moves intent to a random relocated stripe.
-func drawShift(intent *wire.Extent) int64 {
-	const firstIndex = schema.FirstRelocatedOffset / schema.StripeSize
-	return (firstIndex + rand.Int64N(firstIndex) - intent.SourceOffset/schema.StripeSize) * schema.StripeSize
 }
 
 func (p *stripePlacer) rateLocation(ctx context.Context, request placementRequest, candidate location) (rangeRating, error) {

@@ -15,7 +15,6 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -34,9 +33,6 @@ type staging struct {
 	encodedID []byte
 	// isCheckpoint says that the staged bytes are those of a log's records.
 	isCheckpoint bool
-	// logged, which has no offset, and onColocation are from the ExtentCommit of a checkpoint.
-	logged       chunkclient.LoggedBytes
-	onColocation func()
 	// hasCommit says that the commit has been built. Its sender then decides the request.
 	hasCommit bool
 	// ctx ends with the first failure as its cause, and then the staging can only abort.

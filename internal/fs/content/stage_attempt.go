@@ -2,7 +2,6 @@ package content
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -30,10 +29,7 @@ const (
 var errNoCodedRange = fmt.Errorf("%w: no coded range has all of its members", chunkclient.ErrNotCoded)
 
 func (s *staging) newPlacementRequest(intent *wire.Extent, failedAttempts ...*wire.Extent) placementRequest {
-	return placementRequest{
-		inode: s.inode, intent: intent, failedAttempts: failedAttempts, intervalCount: int(s.stored.intervalCount.Load()),
-		logNodeIDs: s.logged.NodeIDs, onColocation: s.onColocation,
-	}
+	return placementRequest{inode: s.inode, intent: intent, failedAttempts: failedAttempts, intervalCount: int(s.stored.intervalCount.Load())}
 }
 
 // storeIntent tries ranges of the space of intent until one acknowledges payload. The key of a failed attempt stays marked.
@@ -66,7 +62,11 @@ func (s *staging) storeIntent(intent *wire.Extent, payload *buffer.Buffer) error
 // attemptIntent sends payload to the range of target. With an error, it returns the target of the next attempt, or nil.
 func (s *staging) attemptIntent(target *wire.Extent, payload *buffer.Buffer, findAlternative func() *wire.Extent) (_ *wire.Extent, err error) {
 	if target.IsCoded {
-		if err = s.commitPayload(s.pieceContext, target, payload); errors.Is(err, chunkclient.ErrNotCoded) {
+		commitPayload := s.store.chunks.AttemptCodedPayload
+		if s.store.requiresCode {
+			commitPayload = s.store.chunks.CommitCodedPayload
+		}
+		if err = commitPayload(s.pieceContext, s.buildIntent(target), payload); errors.Is(err, chunkclient.ErrNotCoded) {
 			return findAlternative(), err
 		}
 		return nil, err
@@ -85,25 +85,10 @@ func (s *staging) attemptIntent(target *wire.Extent, payload *buffer.Buffer, fin
 		return time.Now().Add(healthCheckInterval)
 	})
 	defer cancel()
-	if err = s.commitPayload(ctx, target, payload); errors.Is(err, kvclient.ErrNoSpace) {
+	if err = s.store.chunks.CommitPayload(ctx, s.buildIntent(target), payload); errors.Is(err, kvclient.ErrNoSpace) {
 		return findAlternative(), err
 	}
 	return alternative.Load(), err
-}
-
-func (s *staging) commitPayload(ctx context.Context, target *wire.Extent, payload *buffer.Buffer) error {
-	chunks, operation := s.store.chunks, s.buildIntent(target)
-	switch source := s.logged; {
-	case source.Records != nil:
-		source.Offset = target.Offset
-		return chunks.CommitLoggedPayload(ctx, operation, payload, source)
-	case !target.IsCoded:
-		return chunks.CommitPayload(ctx, operation, payload)
-	case s.store.requiresCode:
-		return chunks.CommitCodedPayload(ctx, operation, payload)
-	default:
-		return chunks.AttemptCodedPayload(ctx, operation, payload)
-	}
 }
 
 // recordLocation makes the commit name target for the bytes of intent.

@@ -21,8 +21,6 @@ const (
 	minCheckpointBytes   = 256 << 10
 	// minSlowLogAge limits the changes of a log for slowness, each of which stops the writes for one checkpoint.
 	minSlowLogAge = 10 * time.Second
-	// A log whose stripes are relocated to its nodes changes after maxColocatedBytes. Two nodes would otherwise serve a third of all reads of the file.
-	maxColocatedBytes = 4 * schema.StripeSize
 	// maxCheckpointRecordCount bounds the work of a checkpoint, and that of each read by the holder.
 	maxCheckpointRecordCount = 8192
 	// maxCheckpointInterval limits the time for which a record is only in its log.
@@ -39,7 +37,7 @@ const (
 // run checkpoints until the delegation has ended, and then frees the holder.
 func (h *holder) run(ctx context.Context) {
 	m := h.manager
-	committer := &committer{store: m.store, delegation: h.grant, log: h.log}
+	committer := &committer{store: m.store, delegation: h.grant}
 	var nextLog *openLog
 	commitContext, cancelCommits := h.cancelAfterRevocation(ctx)
 	err := h.runCheckpoints(commitContext, committer)
@@ -121,8 +119,7 @@ func (h *holder) runCheckpoints(ctx context.Context, committer *committer) error
 		switch health := h.log.GetHealth(); {
 		case ending != notEnding:
 			return nil
-		case health == logclient.Impaired, health == logclient.Slow && isDue && time.Since(h.startTime) >= minSlowLogAge,
-			isDue && committer.hasColocatedStripe.Load() && committer.committedBytes >= maxColocatedBytes:
+		case health == logclient.Impaired, health == logclient.Slow && isDue && time.Since(h.startTime) >= minSlowLogAge:
 			h.requestEnd(endByLogChange)
 			return nil
 		case isDue:

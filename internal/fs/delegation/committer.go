@@ -3,11 +3,9 @@ package delegation
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
-	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -16,12 +14,6 @@ type committer struct {
 	store      *content.Store
 	delegation *wire.Delegation
 	sources    content.SourceAllocator
-	// log is nil for a revoker.
-	log *logclient.Writer
-	// hasColocatedStripe reports that a stripe was relocated to the nodes of log.
-	hasColocatedStripe atomic.Bool
-	// committedBytes is the data of the committed records.
-	committedBytes int64
 	// successor, if not nil, is the delegation that the commit which ends this one asks for.
 	successor *wire.Delegation
 	// sequence is the last committed record, and result that of the last commit.
@@ -59,10 +51,6 @@ func (c *committer) commitCheckpoint(ctx context.Context, records []*wire.LogRec
 		Inode: inode, Extents: wire.OverlayExtents(nil, records, 0, content.MaxFileSize), Timestamp: checkpoint.VersionTimestamp,
 		FirstOperation: &wire.Operation{Group: inode, Key: c.delegation.HeaderKey, Mutation: &wire.Operation_Checkpoint{Checkpoint: checkpoint}},
 	}
-	if c.log != nil {
-		commit.Records = &wire.RecordInterval{Log: c.delegation.Log, FirstSequence: c.sequence + 1, LastSequence: checkpoint.Sequence}
-		commit.LogNodeIDs, commit.OnColocation = c.log.ListRecipients(checkpoint.Sequence), func() { c.hasColocatedStripe.Store(true) }
-	}
 	if !c.lacksSpace {
 		commit.Sources = &c.sources
 		if endsDelegation && c.successor != nil {
@@ -72,9 +60,6 @@ func (c *committer) commitCheckpoint(ctx context.Context, records []*wire.LogRec
 	result, err := c.store.CommitExtents(ctx, commit)
 	if err == nil {
 		c.sequence, c.result = checkpoint.Sequence, result
-		for _, record := range records {
-			c.committedBytes += int64(len(record.Data))
-		}
 	}
 	return err
 }

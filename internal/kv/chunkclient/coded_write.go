@@ -65,16 +65,16 @@ func getFirstSlot(prefix []byte, code *wire.ErasureCode) uint32 {
 // fragment. It fails with ErrNotCoded, and promptly, if the range has no code or no leader, or a member is down or full.
 // It waits for a member that is only late, apart from the few writes that hedgeBudget allows.
 func (c *Client) CommitCodedPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
-	return c.writeCodedPayload(ctx, operation, data, writeOptions{})
+	return c.writeCodedPayload(ctx, operation, data, false)
 }
 
 // AttemptCodedPayload is CommitCodedPayload for a caller that can store data in the replicated space instead.
 // It also fails with ErrNotCoded if one member is far slower than the others, and those have spare capacity.
 func (c *Client) AttemptCodedPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
-	return c.writeCodedPayload(ctx, operation, data, writeOptions{avoidsOutlier: true})
+	return c.writeCodedPayload(ctx, operation, data, true)
 }
 
-func (c *Client) writeCodedPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer, options writeOptions) error {
+func (c *Client) writeCodedPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer, avoidsOutlier bool) error {
 	code := c.findUsableCode(ctx, operation.Group)
 	if code == nil {
 		return fmt.Errorf("%w: the range of group %#x has no code, is sealed or lacks a member", ErrNotCoded, operation.Group)
@@ -86,7 +86,7 @@ func (c *Client) writeCodedPayload(ctx context.Context, operation *wire.Operatio
 	defer erasure.ReleaseFragments(fragments)
 	const offsetLength = 8
 	reference.FirstSlot = getFirstSlot(operation.Key[:max(len(operation.Key)-offsetLength, 0)], code)
-	if err = c.writePayload(ctx, operation, reference, fragments, options); err != nil && ctx.Err() == nil {
+	if err = c.writePayload(ctx, operation, reference, fragments, avoidsOutlier); err != nil && ctx.Err() == nil {
 		c.router.RefreshRouteInBackground(operation.Group) // The write may have ended before any member could report a newer route.
 		if errors.Is(err, kvclient.ErrNoSpace) {
 			return fmt.Errorf("%w: %w", ErrNotCoded, err)

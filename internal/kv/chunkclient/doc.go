@@ -9,7 +9,6 @@
 // A coded write needs every member, so it returns ErrNotCoded when one has failed, and its
 // caller stores the bytes elsewhere. It waits for a member that is only slow (coded_progress.go),
 // unless the other members are far faster and have spare capacity (outlier.go).
-// A checkpoint sends no bytes to a member that has them as the records of a log (logged_write.go).
 //
 // # Reads
 //

@@ -117,7 +117,7 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 	c.router.StartBackground(func() {
 		defer cancel()
 		if data != nil {
-			started.err = w.sendPart(ctx, address, member.Slot, request, data, started)
+			started.err = w.sendPart(ctx, address, request, data, started)
 			data.Release()
 		} else {
 			_, started.err = c.router.RPC.Call(ctx, address, payloadclient.MethodStore, request, &started.response, nil)
@@ -136,7 +136,7 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 }
 
 // sendPart waits for a credit, and then sends request with data. It runs on the goroutine of attempt.
-func (w *payloadWrite) sendPart(ctx context.Context, address string, slot uint32, request *wire.StorePayloadRequest, data *buffer.Buffer, attempt *transfer) error {
+func (w *payloadWrite) sendPart(ctx context.Context, address string, request *wire.StorePayloadRequest, data *buffer.Buffer, attempt *transfer) error {
 	c, partID := w.client, request.Part.GetID()
 	granted, err := c.credits.Acquire(ctx, flowcontrol.Request{
 		Address: address, ByteCount: len(data.Bytes()), Class: rpc.ClassBulk, Sequence: w.sequence, PartID: partID[:], IsBackground: c.isBackground,
@@ -150,7 +150,7 @@ func (w *payloadWrite) sendPart(ctx context.Context, address string, slot uint32
 		w.signalProgress()
 	}
 	request.Claim = granted.Claim
-	if err = w.deliverPart(ctx, address, slot, request, data, &attempt.response); err == nil {
+	if _, err = c.router.RPC.Call(ctx, address, payloadclient.MethodStore, request, &attempt.response, data); err == nil {
 		c.recordTransfer(w.startTime)
 	}
 	granted.Finish(attempt.response.Receipt)

@@ -33,13 +33,6 @@ const (
 	maxRouteCheckInterval = 4 * time.Second
 )
 
-// writeOptions holds what the callers of a write choose.
-type writeOptions struct {
-	// avoidsOutlier lets a coded write fail instead of waiting for an outlier.
-	avoidsOutlier bool
-	source        LoggedBytes
-}
-
 // payloadWrite sends the bytes of a payload to the members of its range, and proposes its key. One goroutine uses it.
 //
 // Each part is sent as soon as its member grants a credit. If a member is saturated, the key is deferred until
@@ -51,7 +44,8 @@ type payloadWrite struct {
 	reference *wire.PayloadReference
 	// parts holds the fragments, or only the payload.
 	parts []*buffer.Buffer
-	writeOptions
+	// avoidsOutlier lets a coded write fail instead of waiting for an outlier.
+	avoidsOutlier bool
 	// sequence orders the credits of the parts among those of the client's other writes.
 	sequence  uint64
 	transfers map[recipient]*transfer
@@ -71,14 +65,10 @@ type payloadWrite struct {
 // CommitPayload applies operation, which must be an idempotent put, with data as its payload.
 // It sends data to every replica directly, and borrows it. It returns once a majority has synced both.
 func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
-	return c.writeReplicatedPayload(ctx, operation, data, writeOptions{})
+	return c.writePayload(ctx, operation, wire.NewPayloadReference(data.Bytes()), []*buffer.Buffer{data}, false)
 }
 
-func (c *Client) writeReplicatedPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer, options writeOptions) error {
-	return c.writePayload(ctx, operation, wire.NewPayloadReference(data.Bytes()), []*buffer.Buffer{data}, options)
-}
-
-func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, reference *wire.PayloadReference, parts []*buffer.Buffer, options writeOptions) error {
+func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, reference *wire.PayloadReference, parts []*buffer.Buffer, avoidsOutlier bool) error {
 	if operation.GetPut() == nil {
 		return fmt.Errorf("%w: a payload needs a put operation", kvclient.ErrInvalidRequest)
 	}
@@ -87,7 +77,7 @@ func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, re
 	}
 	operation.GetPut().Payload = reference
 	w := &payloadWrite{
-		client: c, operation: operation, reference: reference, parts: parts, writeOptions: options, sequence: c.credits.NewSequence(),
+		client: c, operation: operation, reference: reference, parts: parts, avoidsOutlier: avoidsOutlier, sequence: c.credits.NewSequence(),
 		transfers: map[recipient]*transfer{}, progress: make(chan struct{}, 1), startTime: time.Now(),
 	}
 	err := w.collectAcknowledgements(ctx)

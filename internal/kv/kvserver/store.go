@@ -128,9 +128,6 @@ func Open(config Config) (*Store, error) {
 		ResolveAddress: config.Replication.ResolveAddress,
 		Routes:         config.Routes,
 		Logger:         s.logger,
-		ReadCachedRecords: func(key wire.LogKey, firstSequence, lastSequence uint64) ([]*wire.LogRecord, func()) {
-			return s.logs.ReadCachedRecords(key, firstSequence, lastSequence) // s.logs is set before the server starts.
-		},
 	})
 	config.Replication.CheckSpace, config.Replication.RowObserver = s.payloads.CheckReplicationSpace, s.payloadServer
 	config.Replication.IsFull = func() bool { return s.payloads.GetUsage().AvailableBytes == 0 }

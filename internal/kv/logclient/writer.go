@@ -210,18 +210,6 @@ func (w *Writer) Truncate(sequence uint64) (borrowedSequence uint64) {
 	return borrowedSequence
 }
 
-// ListRecipients returns the nodes that have been sent every untruncated record up to sequence, and have failed to store none.
-func (w *Writer) ListRecipients(sequence uint64) (nodeIDs []uint64) {
-	w.transport.mutex.Lock()
-	defer w.transport.mutex.Unlock()
-	for _, member := range w.members {
-		if member.syncedSequence >= sequence || member.sentSequence >= sequence && member.failureCount == 0 && !member.hasRefused {
-			nodeIDs = append(nodeIDs, member.node.id)
-		}
-	}
-	return nodeIDs
-}
-
 // Close sends nothing further, and fails the waits for unacknowledged records with ErrLogUnavailable.
 func (w *Writer) Close() {
 	w.transport.mutex.Lock()

@@ -12,12 +12,6 @@
 // The application of the key needs no sync, because the member's log has its entry. A provisional
 // holder keeps the part after a crash, until the replica has applied its whole log (key_wait.go).
 //
-// # Assembly
-//
-// The nodes of a delegation's log already have the bytes of its checkpoint. The writer sends such a member only
-// the numbers of the records, and the member computes its part from them (assemble.go). If it lacks one, or the result
-// differs from the writer's checksums, the writer sends the bytes. See testdata/assembly.pml in package modelcheck.
-//
 // # Backfill
 //
 // Each key that arrives, by a command or in a snapshot, is recorded as missing until its part

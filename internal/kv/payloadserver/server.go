@@ -39,8 +39,6 @@ type Config struct {
 	Logger         *slog.Logger
 	// MaxCacheBytes limits the cache of fragments, which follows the available memory above 64 MiB. 0 selects 64 MiB.
 	MaxCacheBytes int64
-	// ReadCachedRecords is the method of the node's recordlog.Store.
-	ReadCachedRecords func(key wire.LogKey, firstSequence, lastSequence uint64) (records []*wire.LogRecord, release func())
 }
 
 // Server is the payload layer of one node.
@@ -58,9 +56,6 @@ type Server struct {
 	backlogs backlogTable
 	// passSlots has maxPassCount units.
 	passSlots *semaphore.Weighted
-	// assemblyBudget has maxAssemblyBytes units.
-	assemblyBudget *semaphore.Weighted
-	assembledBytes atomic.Int64
 	// needsBackfill and hasRetentions spare an idle node the scans of those records.
 	needsBackfill, hasRetentions atomic.Bool
 
@@ -76,7 +71,6 @@ var errNotServing = errors.New("node is stopping, or its peers have not yet conf
 func New(config Config) *Server {
 	s := &Server{config: config, store: config.Store, cache: newFragmentCache(config.MaxCacheBytes), passSlots: semaphore.NewWeighted(maxPassCount)}
 	s.arrivals.waiters, s.arrivals.deadlines = map[wire.PayloadID][]chan struct{}{}, map[wire.PayloadID]time.Time{}
-	s.assemblyBudget = semaphore.NewWeighted(maxAssemblyBytes)
 	s.credits = flowcontrol.NewReceiver(s.arrivals.expectPart)
 	s.backlogs.entries = map[*replication.Replica]*backlog{}
 	s.tasks, s.lifetime = concurrent.NewGroup()
@@ -176,7 +170,6 @@ func (s *Server) WriteMetrics(w metrics.Writer) {
 	const receivedHelp = "Bytes of copies and fragments received, including repeated and abandoned ones."
 	w.WriteCounter("payload_received_bytes_total", receivedHelp, float64(s.writerBytes.Load()), "source", "writer")
 	w.WriteCounter("payload_received_bytes_total", receivedHelp, float64(s.backfillBytes.Load()), "source", "backfill")
-	w.WriteCounter("payload_assembled_bytes_total", "Bytes of copies and fragments computed from the records of logs, instead of received.", float64(s.GetAssembledBytes()))
 	w.WriteCounter("payload_pulls_total", "Copies and fragments backfilled from peers.", float64(s.pullCount.Load()))
 	w.WriteCounter("payload_pulled_bytes_total", "Bytes of the copies and fragments backfilled from peers.", float64(s.pulledBytes.Load()))
 	w.WriteCounter("payload_reconstructions_total", "Backfilled fragments that were decoded from others.", float64(s.reconstructionCount.Load()))

@@ -32,19 +32,9 @@ func (s *Server) storePart(ctx context.Context, request *wire.StorePayloadReques
 	}
 	key := &keyWait{server: s, request: request, holder: engine.EncodeKey(engine.TableReference, request.Group, request.Key)}
 	defer key.earlySync.Wait()
-	s.writerBytes.Add(int64(len(data.Bytes())))
-	if data == nil && request.Source != nil {
-		if length := int64(request.Part.Length); s.assemblyBudget.TryAcquire(length) {
-			defer s.assemblyBudget.Release(length)
-			data = s.assemblePart(request.Part, request.Source)
-			defer data.Release()
-		}
-		if data == nil {
-			return &wire.StorePayloadResponse{Status: wire.StorePayloadResponse_NOT_ASSEMBLED}, nil, nil
-		}
-	}
 	var receipt *wire.CreditReceipt
 	if data != nil {
+		s.writerBytes.Add(int64(len(data.Bytes())))
 		delivery, endWrite := s.credits.BeginDelivery(request.Claim), s.credits.BeginDiskWrite()
 		// The bytes have crossed the network, so they are kept even if the writer has left.
 		err := stagePart(context.WithoutCancel(ctx), request.Part, data, key.newProvisionalHolder())

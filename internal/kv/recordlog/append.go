@@ -98,9 +98,9 @@ func (s *Store) writeAppends(appends []Append, maxTimestamp int64, hasSpace bool
 			case log.Integrity != wire.LogIntegrity_INTACT || !hasSpace:
 				replies[index] = &wire.LogReply{Status: wire.LogReply_REFUSED}
 			default:
-				s.chargedBytes, s.cachedBytes = s.chargedBytes-log.chargedBytes, s.cachedBytes-log.cachedBytes
+				s.chargedBytes -= log.chargedBytes
 				status, writeErr := s.writeRecords(batch, log, request, maxTimestamp)
-				s.chargedBytes, s.cachedBytes = s.chargedBytes+log.chargedBytes, s.cachedBytes+log.cachedBytes
+				s.chargedBytes += log.chargedBytes
 				replies[index], log.appendTime, err = &wire.LogReply{Status: status, Tail: log.getTail()}, now, errors.Join(err, writeErr)
 			}
 		}
@@ -109,7 +109,7 @@ func (s *Store) writeAppends(appends []Append, maxTimestamp int64, hasSpace bool
 	return replies
 }
 
-// writeRecords accepts duplicates and gaps. It requires that s.chargedBytes and s.cachedBytes omit log.
+// writeRecords accepts duplicates and gaps. It requires that s.chargedBytes omits log.
 func (s *Store) writeRecords(batch *engine.Batch, log *localLog, request Append, maxTimestamp int64) (wire.LogReply_Status, error) {
 	// Otherwise ReadTails could report a record of a later append, and then the tail of this one.
 	if tail := log.getTail(); tail.Sequence == 0 {
@@ -132,7 +132,6 @@ func (s *Store) writeRecords(batch *engine.Batch, log *localLog, request Append,
 			record.attachment, err = s.config.Engine.Attach(data)
 		}
 		log.insertRecord(recordIndex, record)
-		s.cacheRecord(log, recordIndex, data)
 		log.recordTime = time.Now()
 		s.recordCount++
 		err = errors.Join(err, log.writeRecordRow(batch, record, data))

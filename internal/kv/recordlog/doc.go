@@ -17,11 +17,6 @@
 //
 // Every reply follows a sync of all that it reports.
 //
-// # Cache
-//
-// The data of a record also stays in memory until its checkpoint, if it fits (cache.go).
-// Package payloadserver computes the node's part of that checkpoint from it.
-//
 // # Integrity
 //
 // A disk that has been rolled back may lack records or a fence. A node therefore accepts

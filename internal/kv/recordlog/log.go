@@ -7,19 +7,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
-// storedRecord mirrors the row of a record.
+// storedRecord mirrors the row of a record, without its data.
 type storedRecord struct {
 	header     *wire.LogRecord
 	dataLength uint32
 	// attachment is the zero value if the data is in the row.
 	attachment engine.Attachment
-	// cachedData is nil, or a copy of the data.
-	cachedData *buffer.Buffer
 }
 
 func (r storedRecord) getChargedBytes() int64 {
@@ -33,9 +30,6 @@ type localLog struct {
 	records         []storedRecord
 	contiguousCount int
 	chargedBytes    int64
-	// cachedBytes is the capacity of the cached data. While bypassesCache, there is none.
-	cachedBytes   int64
-	bypassesCache bool
 	// appendTime is that of the last append, or when the node learned of the log or started.
 	appendTime time.Time
 	// recordTime is that of the last new record since the start, or zero.
@@ -100,7 +94,6 @@ func (l *localLog) writeRecordRow(batch *engine.Batch, record storedRecord, data
 
 // deleteRecords deletes the first recordCount records.
 func (l *localLog) deleteRecords(batch *engine.Batch, recordCount int) (err error) {
-	l.evictRecords(recordCount)
 	for _, record := range l.records[:recordCount] {
 		l.chargedBytes -= record.getChargedBytes()
 		err = errors.Join(err, batch.Delete(l.encodeRowKey(record.header.Sequence)))
@@ -120,7 +113,6 @@ func (l *localLog) truncateRecords(batch *engine.Batch, sequence uint64) error {
 		recordCount++
 	}
 	err := l.deleteRecords(batch, recordCount)
-	l.bypassesCache = false
 	l.advanceTail()
 	return errors.Join(err, l.writeLogRow(batch))
 }

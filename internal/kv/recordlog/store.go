@@ -27,8 +27,6 @@ type Config struct {
 	PrepareSync func() (syncWrites func() error)
 	// GetAvailableBytes returns the free space of the disk, without its reserve.
 	GetAvailableBytes func() int64
-	// MaxCacheBytes limits the cached data of records. 0 selects 96 MiB.
-	MaxCacheBytes int64
 }
 
 // Store holds the logs of one node. It is safe for concurrent use.
@@ -39,9 +37,9 @@ type Store struct {
 	mutex sync.Mutex
 	state *wire.LogStoreState
 	// isCaughtUp is true once a log without a row is known to be newer than the start.
-	isCaughtUp                bool
-	logs                      map[wire.LogKey]*localLog
-	chargedBytes, cachedBytes int64
+	isCaughtUp   bool
+	logs         map[wire.LogKey]*localLog
+	chargedBytes int64
 	// readPositions holds the oldest attachment of each read in progress.
 	readPositions           []wal.Position
 	recordCount, fenceCount uint64
@@ -149,7 +147,7 @@ func (s *Store) DropLog(key wire.LogKey, isAppliedLocally bool) {
 		return
 	}
 	delete(s.logs, key)
-	s.chargedBytes, s.cachedBytes = s.chargedBytes-log.chargedBytes, s.cachedBytes-log.cachedBytes
+	s.chargedBytes -= log.chargedBytes
 	s.commitRows(func(batch *engine.Batch) (err error) {
 		if !isAppliedLocally {
 			s.state.FloorTimestamp = max(s.state.FloorTimestamp, log.Log.DelegationId.Timestamp)

@@ -91,50 +91,6 @@ func encodeBlocks(encoder reedsolomon.Encoder, fragments []*buffer.Buffer, check
 	return nil
 }
 
-// EncodeFragment returns the fragment at index that Encode would return for payloadLength bytes.
-// readPayload fills destination with those bytes from offset on. For a data fragment, only its own are read.
-func EncodeFragment(code *wire.ErasureCode, payloadLength, index int, readPayload func(destination []byte, offset int)) (*buffer.Buffer, error) {
-	if err := code.Validate(); err != nil {
-		return nil, err
-	}
-	if index >= code.GetFragmentCount() {
-		return nil, fmt.Errorf("fragment index %d exceeds the %d fragments of its code", index, code.GetFragmentCount())
-	}
-	encoder, err := getEncoder(code)
-	if err != nil {
-		return nil, err
-	}
-	length := (&wire.PayloadReference{Length: uint32(payloadLength), Code: code}).GetStoredLength()
-	readPadded := func(destination []byte, offset int) {
-		offset = min(offset, payloadLength)
-		readLength := min(len(destination), payloadLength-offset)
-		readPayload(destination[:readLength], offset)
-		clear(destination[readLength:])
-	}
-	fragment, dataCount := buffer.Allocate(length), int(code.DataFragmentCount)
-	if index < dataCount {
-		readPadded(fragment.Bytes(), index*length)
-		return fragment, nil
-	}
-	blocks := make([][]byte, code.GetFragmentCount())
-	blockMemory := buffer.Allocate(len(blocks) * wire.ChecksumBlockSize)
-	defer blockMemory.Release()
-	for offset := 0; offset < length; offset += wire.ChecksumBlockSize {
-		for blockIndex := range blocks {
-			blocks[blockIndex] = blockMemory.Bytes()[blockIndex*wire.ChecksumBlockSize:][:min(wire.ChecksumBlockSize, length-offset)]
-			if blockIndex < dataCount {
-				readPadded(blocks[blockIndex], blockIndex*length+offset)
-			}
-		}
-		if err := encoder.Encode(blocks); err != nil {
-			fragment.Release()
-			return nil, err
-		}
-		copy(fragment.Bytes()[offset:], blocks[index])
-	}
-	return fragment, nil
-}
-
 // ReleaseFragments releases each of fragments. It accepts nil elements.
 func ReleaseFragments(fragments []*buffer.Buffer) {
 	for _, fragment := range fragments {

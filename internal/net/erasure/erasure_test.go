@@ -66,17 +66,3 @@ func TestParityIsThatOfTheStoredFormat(t *testing.T) {
 	_, reference, _ := encodeRandomBytes(t, 100_000, &wire.ErasureCode{DataFragmentCount: 4, ParityFragmentCount: 2})
 	require.Equal(t, []uint32{0x15517954, 0xc0b7a955}, reference.BlockChecksums[4:])
 }
-
-func TestSingleFragmentEqualsThatOfEncode(t *testing.T) {
-	for _, code := range []*wire.ErasureCode{{DataFragmentCount: 4, ParityFragmentCount: 2}, {DataFragmentCount: 5, ParityFragmentCount: 3}} {
-		for _, length := range []int{1, 300_001, wire.MaxPayloadSize} {
-			data, _, fragments := encodeRandomBytes(t, length, code)
-			for index, expected := range fragments {
-				fragment, err := EncodeFragment(code, length, index, func(destination []byte, offset int) { copy(destination, data[offset:][:len(destination)]) })
-				require.NoError(t, err)
-				require.True(t, bytes.Equal(expected.Bytes(), fragment.Bytes()), "fragment %d of %d bytes", index, length)
-				fragment.Release()
-			}
-		}
-	}
-}

@@ -29,8 +29,6 @@ const (
 	// DURABLE means that the key and the bytes are synced, and that the descriptor had generation once both were present.
 	StorePayloadResponse_DURABLE  StorePayloadResponse_Status = 1
 	StorePayloadResponse_NO_SPACE StorePayloadResponse_Status = 2
-	// NOT_ASSEMBLED means that the node cannot compute the part from source. The claim remains valid for the bytes.
-	StorePayloadResponse_NOT_ASSEMBLED StorePayloadResponse_Status = 3
 )
 
 // Enum value maps for StorePayloadResponse_Status.
@@ -39,13 +37,11 @@ var (
 		0: "KEY_ABSENT",
 		1: "DURABLE",
 		2: "NO_SPACE",
-		3: "NOT_ASSEMBLED",
 	}
 	StorePayloadResponse_Status_value = map[string]int32{
-		"KEY_ABSENT":    0,
-		"DURABLE":       1,
-		"NO_SPACE":      2,
-		"NOT_ASSEMBLED": 3,
+		"KEY_ABSENT": 0,
+		"DURABLE":    1,
+		"NO_SPACE":   2,
 	}
 )
 
@@ -73,7 +69,7 @@ func (x StorePayloadResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StorePayloadResponse_Status.Descriptor instead.
 func (StorePayloadResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // PayloadLocation is a node's index record of one payload.
@@ -161,8 +157,6 @@ type StorePayloadRequest struct {
 	// is_key_deferred says that the sender has not proposed the key, because it waits for the credit of another
 	// member. The node does not wait for the key, and keeps the bytes for another payload.StagingTimeout.
 	IsKeyDeferred bool `protobuf:"varint,7,opt,name=is_key_deferred,json=isKeyDeferred,proto3" json:"is_key_deferred,omitempty"`
-	// source, if present, replaces the attachment.
-	Source        *PartSource `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,152 +240,6 @@ func (x *StorePayloadRequest) GetIsKeyDeferred() bool {
 	return false
 }
 
-func (x *StorePayloadRequest) GetSource() *PartSource {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-// RecordInterval names the records of a log from first_sequence to last_sequence, inclusive.
-type RecordInterval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           *LogDescriptor         `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	FirstSequence uint64                 `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
-	LastSequence  uint64                 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecordInterval) Reset() {
-	*x = RecordInterval{}
-	mi := &file_internal_net_wire_payload_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecordInterval) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecordInterval) ProtoMessage() {}
-
-func (x *RecordInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_payload_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecordInterval.ProtoReflect.Descriptor instead.
-func (*RecordInterval) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RecordInterval) GetLog() *LogDescriptor {
-	if x != nil {
-		return x.Log
-	}
-	return nil
-}
-
-func (x *RecordInterval) GetFirstSequence() uint64 {
-	if x != nil {
-		return x.FirstSequence
-	}
-	return 0
-}
-
-func (x *RecordInterval) GetLastSequence() uint64 {
-	if x != nil {
-		return x.LastSequence
-	}
-	return 0
-}
-
-// PartSource describes a part whose payload is the bytes [offset, offset+length) of the file that records write.
-type PartSource struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Records *RecordInterval        `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
-	Offset  int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length  uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	// code is absent for a copy.
-	Code          *ErasureCode `protobuf:"bytes,4,opt,name=code,proto3" json:"code,omitempty"`
-	FragmentIndex uint32       `protobuf:"varint,5,opt,name=fragment_index,json=fragmentIndex,proto3" json:"fragment_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PartSource) Reset() {
-	*x = PartSource{}
-	mi := &file_internal_net_wire_payload_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PartSource) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PartSource) ProtoMessage() {}
-
-func (x *PartSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_payload_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PartSource.ProtoReflect.Descriptor instead.
-func (*PartSource) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *PartSource) GetRecords() *RecordInterval {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *PartSource) GetOffset() int64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *PartSource) GetLength() uint32 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
-func (x *PartSource) GetCode() *ErasureCode {
-	if x != nil {
-		return x.Code
-	}
-	return nil
-}
-
-func (x *PartSource) GetFragmentIndex() uint32 {
-	if x != nil {
-		return x.FragmentIndex
-	}
-	return 0
-}
-
 type StorePayloadResponse struct {
 	state      protoimpl.MessageState      `protogen:"open.v1"`
 	Status     StorePayloadResponse_Status `protobuf:"varint,1,opt,name=status,proto3,enum=nereid.wire.StorePayloadResponse_Status" json:"status,omitempty"`
@@ -406,7 +254,7 @@ type StorePayloadResponse struct {
 
 func (x *StorePayloadResponse) Reset() {
 	*x = StorePayloadResponse{}
-	mi := &file_internal_net_wire_payload_proto_msgTypes[4]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +266,7 @@ func (x *StorePayloadResponse) String() string {
 func (*StorePayloadResponse) ProtoMessage() {}
 
 func (x *StorePayloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_payload_proto_msgTypes[4]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +279,7 @@ func (x *StorePayloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorePayloadResponse.ProtoReflect.Descriptor instead.
 func (*StorePayloadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StorePayloadResponse) GetStatus() StorePayloadResponse_Status {
@@ -474,7 +322,7 @@ type FetchPayloadRequest struct {
 
 func (x *FetchPayloadRequest) Reset() {
 	*x = FetchPayloadRequest{}
-	mi := &file_internal_net_wire_payload_proto_msgTypes[5]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +334,7 @@ func (x *FetchPayloadRequest) String() string {
 func (*FetchPayloadRequest) ProtoMessage() {}
 
 func (x *FetchPayloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_payload_proto_msgTypes[5]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +347,7 @@ func (x *FetchPayloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPayloadRequest.ProtoReflect.Descriptor instead.
 func (*FetchPayloadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FetchPayloadRequest) GetPart() *PayloadReference {
@@ -538,7 +386,7 @@ type PayloadInventoryRequest struct {
 
 func (x *PayloadInventoryRequest) Reset() {
 	*x = PayloadInventoryRequest{}
-	mi := &file_internal_net_wire_payload_proto_msgTypes[6]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +398,7 @@ func (x *PayloadInventoryRequest) String() string {
 func (*PayloadInventoryRequest) ProtoMessage() {}
 
 func (x *PayloadInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_payload_proto_msgTypes[6]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +411,7 @@ func (x *PayloadInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadInventoryRequest.ProtoReflect.Descriptor instead.
 func (*PayloadInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PayloadInventoryRequest) GetNodeId() uint64 {
@@ -609,7 +457,7 @@ type PayloadInventoryResponse struct {
 
 func (x *PayloadInventoryResponse) Reset() {
 	*x = PayloadInventoryResponse{}
-	mi := &file_internal_net_wire_payload_proto_msgTypes[7]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +469,7 @@ func (x *PayloadInventoryResponse) String() string {
 func (*PayloadInventoryResponse) ProtoMessage() {}
 
 func (x *PayloadInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_payload_proto_msgTypes[7]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +482,7 @@ func (x *PayloadInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadInventoryResponse.ProtoReflect.Descriptor instead.
 func (*PayloadInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PayloadInventoryResponse) GetIsStored() []bool {
@@ -677,7 +525,7 @@ type CatchUpPayloadsRequest struct {
 
 func (x *CatchUpPayloadsRequest) Reset() {
 	*x = CatchUpPayloadsRequest{}
-	mi := &file_internal_net_wire_payload_proto_msgTypes[8]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +537,7 @@ func (x *CatchUpPayloadsRequest) String() string {
 func (*CatchUpPayloadsRequest) ProtoMessage() {}
 
 func (x *CatchUpPayloadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_payload_proto_msgTypes[8]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +550,7 @@ func (x *CatchUpPayloadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpPayloadsRequest.ProtoReflect.Descriptor instead.
 func (*CatchUpPayloadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatchUpPayloadsRequest) GetNodeId() uint64 {
@@ -733,7 +581,7 @@ type PayloadBacklog struct {
 
 func (x *PayloadBacklog) Reset() {
 	*x = PayloadBacklog{}
-	mi := &file_internal_net_wire_payload_proto_msgTypes[9]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +593,7 @@ func (x *PayloadBacklog) String() string {
 func (*PayloadBacklog) ProtoMessage() {}
 
 func (x *PayloadBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_payload_proto_msgTypes[9]
+	mi := &file_internal_net_wire_payload_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +606,7 @@ func (x *PayloadBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadBacklog.ProtoReflect.Descriptor instead.
 func (*PayloadBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PayloadBacklog) GetMissingCount() int64 {
@@ -786,14 +634,14 @@ var File_internal_net_wire_payload_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/payload.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xa4\x01\n" +
+	"\x1finternal/net/wire/payload.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\x1a\x1dinternal/net/wire/range.proto\"\xa4\x01\n" +
 	"\x0fPayloadLocation\x12;\n" +
 	"\treference\x18\x01 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\treference\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x02 \x01(\x04R\tsegmentId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x04 \x01(\bR\tisCorrupt\"\xb2\x02\n" +
+	"is_corrupt\x18\x04 \x01(\bR\tisCorrupt\"\x81\x02\n" +
 	"\x13StorePayloadRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x10\n" +
@@ -803,32 +651,19 @@ const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12.\n" +
 	"\x05claim\x18\x06 \x01(\v2\x18.nereid.wire.CreditClaimR\x05claim\x12&\n" +
-	"\x0fis_key_deferred\x18\a \x01(\bR\risKeyDeferred\x12/\n" +
-	"\x06source\x18\b \x01(\v2\x17.nereid.wire.PartSourceR\x06source\"\x8a\x01\n" +
-	"\x0eRecordInterval\x12,\n" +
-	"\x03log\x18\x01 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12%\n" +
-	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
-	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"\xc8\x01\n" +
-	"\n" +
-	"PartSource\x125\n" +
-	"\arecords\x18\x01 \x01(\v2\x1b.nereid.wire.RecordIntervalR\arecords\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\x12,\n" +
-	"\x04code\x18\x04 \x01(\v2\x18.nereid.wire.ErasureCodeR\x04code\x12%\n" +
-	"\x0efragment_index\x18\x05 \x01(\rR\rfragmentIndex\"\xa0\x02\n" +
+	"\x0fis_key_deferred\x18\a \x01(\bR\risKeyDeferred\"\x8d\x02\n" +
 	"\x14StorePayloadResponse\x12@\n" +
 	"\x06status\x18\x01 \x01(\x0e2(.nereid.wire.StorePayloadResponse.StatusR\x06status\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12(\n" +
 	"\x05route\x18\x03 \x01(\v2\x12.nereid.wire.RouteR\x05route\x124\n" +
-	"\areceipt\x18\x04 \x01(\v2\x1a.nereid.wire.CreditReceiptR\areceipt\"F\n" +
+	"\areceipt\x18\x04 \x01(\v2\x1a.nereid.wire.CreditReceiptR\areceipt\"3\n" +
 	"\x06Status\x12\x0e\n" +
 	"\n" +
 	"KEY_ABSENT\x10\x00\x12\v\n" +
 	"\aDURABLE\x10\x01\x12\f\n" +
-	"\bNO_SPACE\x10\x02\x12\x11\n" +
-	"\rNOT_ASSEMBLED\x10\x03\"x\n" +
+	"\bNO_SPACE\x10\x02\"x\n" +
 	"\x13FetchPayloadRequest\x121\n" +
 	"\x04part\x18\x01 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\x04part\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -867,46 +702,38 @@ func file_internal_net_wire_payload_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_payload_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_payload_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_net_wire_payload_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_net_wire_payload_proto_goTypes = []any{
 	(StorePayloadResponse_Status)(0), // 0: nereid.wire.StorePayloadResponse.Status
 	(*PayloadLocation)(nil),          // 1: nereid.wire.PayloadLocation
 	(*StorePayloadRequest)(nil),      // 2: nereid.wire.StorePayloadRequest
-	(*RecordInterval)(nil),           // 3: nereid.wire.RecordInterval
-	(*PartSource)(nil),               // 4: nereid.wire.PartSource
-	(*StorePayloadResponse)(nil),     // 5: nereid.wire.StorePayloadResponse
-	(*FetchPayloadRequest)(nil),      // 6: nereid.wire.FetchPayloadRequest
-	(*PayloadInventoryRequest)(nil),  // 7: nereid.wire.PayloadInventoryRequest
-	(*PayloadInventoryResponse)(nil), // 8: nereid.wire.PayloadInventoryResponse
-	(*CatchUpPayloadsRequest)(nil),   // 9: nereid.wire.CatchUpPayloadsRequest
-	(*PayloadBacklog)(nil),           // 10: nereid.wire.PayloadBacklog
-	(*PayloadReference)(nil),         // 11: nereid.wire.PayloadReference
-	(*CreditClaim)(nil),              // 12: nereid.wire.CreditClaim
-	(*LogDescriptor)(nil),            // 13: nereid.wire.LogDescriptor
-	(*ErasureCode)(nil),              // 14: nereid.wire.ErasureCode
-	(*Route)(nil),                    // 15: nereid.wire.Route
-	(*CreditReceipt)(nil),            // 16: nereid.wire.CreditReceipt
-	(*RangeDescriptor)(nil),          // 17: nereid.wire.RangeDescriptor
+	(*StorePayloadResponse)(nil),     // 3: nereid.wire.StorePayloadResponse
+	(*FetchPayloadRequest)(nil),      // 4: nereid.wire.FetchPayloadRequest
+	(*PayloadInventoryRequest)(nil),  // 5: nereid.wire.PayloadInventoryRequest
+	(*PayloadInventoryResponse)(nil), // 6: nereid.wire.PayloadInventoryResponse
+	(*CatchUpPayloadsRequest)(nil),   // 7: nereid.wire.CatchUpPayloadsRequest
+	(*PayloadBacklog)(nil),           // 8: nereid.wire.PayloadBacklog
+	(*PayloadReference)(nil),         // 9: nereid.wire.PayloadReference
+	(*CreditClaim)(nil),              // 10: nereid.wire.CreditClaim
+	(*Route)(nil),                    // 11: nereid.wire.Route
+	(*CreditReceipt)(nil),            // 12: nereid.wire.CreditReceipt
+	(*RangeDescriptor)(nil),          // 13: nereid.wire.RangeDescriptor
 }
 var file_internal_net_wire_payload_proto_depIdxs = []int32{
-	11, // 0: nereid.wire.PayloadLocation.reference:type_name -> nereid.wire.PayloadReference
-	11, // 1: nereid.wire.StorePayloadRequest.part:type_name -> nereid.wire.PayloadReference
-	12, // 2: nereid.wire.StorePayloadRequest.claim:type_name -> nereid.wire.CreditClaim
-	4,  // 3: nereid.wire.StorePayloadRequest.source:type_name -> nereid.wire.PartSource
-	13, // 4: nereid.wire.RecordInterval.log:type_name -> nereid.wire.LogDescriptor
-	3,  // 5: nereid.wire.PartSource.records:type_name -> nereid.wire.RecordInterval
-	14, // 6: nereid.wire.PartSource.code:type_name -> nereid.wire.ErasureCode
-	0,  // 7: nereid.wire.StorePayloadResponse.status:type_name -> nereid.wire.StorePayloadResponse.Status
-	15, // 8: nereid.wire.StorePayloadResponse.route:type_name -> nereid.wire.Route
-	16, // 9: nereid.wire.StorePayloadResponse.receipt:type_name -> nereid.wire.CreditReceipt
-	11, // 10: nereid.wire.FetchPayloadRequest.part:type_name -> nereid.wire.PayloadReference
-	11, // 11: nereid.wire.PayloadInventoryRequest.parts:type_name -> nereid.wire.PayloadReference
-	17, // 12: nereid.wire.CatchUpPayloadsRequest.range:type_name -> nereid.wire.RangeDescriptor
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 0: nereid.wire.PayloadLocation.reference:type_name -> nereid.wire.PayloadReference
+	9,  // 1: nereid.wire.StorePayloadRequest.part:type_name -> nereid.wire.PayloadReference
+	10, // 2: nereid.wire.StorePayloadRequest.claim:type_name -> nereid.wire.CreditClaim
+	0,  // 3: nereid.wire.StorePayloadResponse.status:type_name -> nereid.wire.StorePayloadResponse.Status
+	11, // 4: nereid.wire.StorePayloadResponse.route:type_name -> nereid.wire.Route
+	12, // 5: nereid.wire.StorePayloadResponse.receipt:type_name -> nereid.wire.CreditReceipt
+	9,  // 6: nereid.wire.FetchPayloadRequest.part:type_name -> nereid.wire.PayloadReference
+	9,  // 7: nereid.wire.PayloadInventoryRequest.parts:type_name -> nereid.wire.PayloadReference
+	13, // 8: nereid.wire.CatchUpPayloadsRequest.range:type_name -> nereid.wire.RangeDescriptor
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_payload_proto_init() }
@@ -916,14 +743,13 @@ func file_internal_net_wire_payload_proto_init() {
 	}
 	file_internal_net_wire_credit_proto_init()
 	file_internal_net_wire_range_proto_init()
-	file_internal_net_wire_transaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_payload_proto_rawDesc), len(file_internal_net_wire_payload_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,4 +1,4 @@
-// Package modelcheck holds Promela models of the commit protocols, of write delegations, of their checkpoints
+// Package modelcheck holds Promela models of the commit protocols, of write delegations
 // and of the replacement of fenced stores, and a test that verifies them exhaustively with Spin.
 //
 // In each model a message, once sent, may be delivered at any later time and any

@@ -35,7 +35,7 @@ func runSpin(t *testing.T, modelPath string, spinFlags ...string) string {
 }
 
 func TestModels(t *testing.T) {
-	for _, name := range []string{"commit", "chunk", "payload", "delegation", "assembly", "fence"} {
+	for _, name := range []string{"commit", "chunk", "payload", "delegation", "fence"} {
 		modelPath, err := filepath.Abs(filepath.Join("testdata", name+".pml"))
 		require.NoError(t, err)
 		source, err := os.ReadFile(modelPath)

@@ -86,7 +86,7 @@ func (s *simulation) checkRecoding() {
 
 // formatCodingCounts sums over all clients and nodes, those that have crashed included. The first five counts are bytes.
 func (s *simulation) formatCodingCounts() string {
-	var relocatedBytes, codedBytes, fallbackBytes, recodedBytes, evacuatedBytes, assembledBytes int64
+	var relocatedBytes, codedBytes, fallbackBytes, recodedBytes, evacuatedBytes int64
 	var reconstructionCount uint64
 	for _, fileSystem := range s.fileSystems {
 		staged := fileSystem.GetStagedBytes()
@@ -96,9 +96,8 @@ func (s *simulation) formatCodingCounts() string {
 	for server, metrics := range s.coding.counters {
 		encoded, evacuated := metrics.GetRecodedBytes()
 		recodedBytes, evacuatedBytes = recodedBytes+encoded, evacuatedBytes+evacuated
-		assembledBytes += server.GetAssembledBytes()
 		reconstructionCount += server.GetStatistics().ReconstructionCount
 	}
-	return fmt.Sprintf("relocated=%d coded=%d fallback=%d recoded=%d evacuated=%d reconstructions=%d moves=%d assembled=%d",
-		relocatedBytes, codedBytes, fallbackBytes, recodedBytes, evacuatedBytes, reconstructionCount, s.coding.moveCount, assembledBytes)
+	return fmt.Sprintf("relocated=%d coded=%d fallback=%d recoded=%d evacuated=%d reconstructions=%d moves=%d",
+		relocatedBytes, codedBytes, fallbackBytes, recodedBytes, evacuatedBytes, reconstructionCount, s.coding.moveCount)
 }

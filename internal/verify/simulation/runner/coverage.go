@@ -13,7 +13,7 @@ const minCoverageSeedCount = 40
 // A change of policy could disable one without failing a seed.
 var requiredEvents = []string{
 	"grants", "records", "checkpoints", "returns", "revocations", "logchanges",
-	"coded", "fallback", "recoded", "reconstructions", "moves", "relocated", "assembled",
+	"coded", "fallback", "recoded", "reconstructions", "moves", "relocated",
 }
 
 // seedClassEvents are required only of the seeds that enable them, from minClassSeedCount such seeds on.

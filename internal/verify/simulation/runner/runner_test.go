@@ -46,7 +46,7 @@ func TestSeedsPassAndReplay(t *testing.T) {
 
 func TestRunWithoutRevocationsFails(t *testing.T) {
 	coverage := Coverage{}
-	coverage.AddResult(Result{Summary: "digest=12-34 grants=2 records=9 checkpoints=1 returns=2 revocations=0 coded=1 fallback=1 recoded=1 reconstructions=1 moves=1 logchanges=1 relocated=1 assembled=1"})
+	coverage.AddResult(Result{Summary: "digest=12-34 grants=2 records=9 checkpoints=1 returns=2 revocations=0 coded=1 fallback=1 recoded=1 reconstructions=1 moves=1 logchanges=1 relocated=1"})
 	require.NoError(t, coverage.CheckEvents(1))
 	require.EqualError(t, coverage.CheckEvents(40), "40 seeds had no revocations")
 	coverage.AddResult(Result{Summary: "digest=56-78 revocations=1"})
