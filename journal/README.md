@@ -16,6 +16,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [baseline](design/baseline.md) | The baseline |  |
 | [bulk-populate](design/bulk-populate.md) | Creating 80 million files |  |
 | [ca-replacement](design/ca-replacement.md) | Replacing the CA |  |
+| [checkpoint-assembly](design/checkpoint-assembly.md) | The nodes of a log compute their fragments (built and removed) |  |
 | [checks-across-machines](design/checks-across-machines.md) | The outside check runs on many machines without a common clock |  |
 | [coalesced-records](design/coalesced-records.md) | Records that share a call |  |
 | [coded-placement](design/coded-placement.md) | Placing coded ranges |  |

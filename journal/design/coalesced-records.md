@@ -48,7 +48,7 @@ The new threshold for a spare was not measured alone.
 
 ## Fewer bytes
 
-Streams of 128 KiB are limited by the bytes that the nodes send and receive. These are calculated, per byte handed off, and none was built.
+Streams of 128 KiB are limited by the bytes that the nodes send and receive. These are calculated, per byte handed off, and none was built then. [A later entry](checkpoint-assembly.md) has the attempts.
 
 | Design | Bytes | Verdict |
 |---|---|---|

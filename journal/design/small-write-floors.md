@@ -2,7 +2,7 @@
 
 ## Problem
 
-The targets for small writes are missed, and [the markers](parallel-marker.md) were the suspect. This entry measures what removing each remaining cost could gain. **No design that keeps the promises reaches a target for one stream.**
+The targets for small writes are missed, and [the markers](parallel-marker.md) were the suspect. This entry measures what removing each remaining cost could gain. **No design that was tried reaches a target for one stream.** [The next section](#each-missed-target) has the prototypes that are in the history. Those of the other sections were not committed.
 
 The ratios to c351041 are from the scorecard of 44c092f on an idle machine. The bound multiplies each by the gain of the fastest prototype below, which is unsafe, so it is an extrapolation.
 
@@ -14,6 +14,46 @@ The ratios to c351041 are from the scorecard of 44c092f on an idle machine. The 
 | 64 × 16 KiB | 2.5 | 1.15 | 1.5 | A pipelined marker; [shared calls](coalesced-records.md), which were kept |
 | 64 appenders | 1.6 | 1.09 | 1.2 | One commit for all mounts; no synced marker |
 | `sendfile` | 4 times `cp` | 7.1 to 8.5 times | 4.7 times | Staging ahead, emulated |
+
+## Each missed target
+
+PROTOTYPE_COMMIT has the prototypes and `scripts/bench_floors.py`, which alternated them with c351041 and `write-floor` three times on an idle 32-core EPYC, before a rebase of that commit. "Default" and every prototype include the [assembly of checkpoints](checkpoint-assembly.md), which was removed too. The files of one stream and of 16 × 1 MiB have half the scorecard's size.
+
+The floor is a bare write: one TCP round trip and one synced overwrite on each node. It has no FUSE, TLS, marker, checkpoint or read, so **it does not prove a target unreachable**.
+
+| Case | Target | c351041 | Default | Floor | Redesign | Its result |
+|---|---|---|---|---|---|---|
+| 4 KiB write, µs | 873 | 1,735, 1,800, 1,746 | 1,253, 1,367, 1,288 | 480, 510, 470 | `poll` | 1,452, 1,446, 1,248 |
+| 1 × 16 KiB, MB/s | 16 | 6.6, 7.3, 7.5 | 8.6, 8.2, 9.8 | 22, 27, 33 | `poll` | 8.3, 9.3, 8.3 |
+| | | | | | `halves` | 9.4, 9.4, 9.4 |
+| 1 × 128 KiB, MB/s | 72 | 42, 35, 40 | 43, 41, 49 | 170, 161, 190 | `poll` | 37, 43, 44 |
+| | | | | | `marker` | 42, 44, 47 |
+| | | | | | `halves` | 43, 45, 45 |
+| 64 × 16 KiB, MB/s | 343 | 130, 137, 145 | 147, 134, 141 | 184, 227, 246; with 16 records in each write, 566, 629, 688 | `poll` | 78, 77, 71 |
+| | | | | | `marker` | 125, 145, 155 |
+| | | | | | `halves` | 135, 147, 148 |
+| | | | | | `window` | 115, 145, 140 |
+| 16 × 1 MiB, MB/s | 646 | 390, 380, 370 | 545, 490, 567 | 1,079, 1,092, 1,229 | `long` | 436, 426, 410 |
+| 64 appenders, 1,000/s | 22.4 | 14.0, 13.7, 15.2 | 17.2, 15.4, 17.7 | 74, 79, 83, as 64 over the latency of four writers | `serial` | 14.6, 14.8, 15.4 |
+| | | | | | `window` | 11.6, 11.5, 12.8 |
+| `sendfile`, MB/s | 77, a quarter of `cp` | 24, 22, 25 | 31, 29, 32 | 101, 94, 115 | `ahead` | 41, 46, 44 |
+| | | | | | `poll` | 28, 33, 33 |
+| | | | | | `marker` | 30, 34, 35 |
+| | | | | | `halves` | 28, 31, 31 |
+| [60 nodes](handoff-on-separate-machines.md), 480 × 128 KiB, GB/s | Above 1.72, and three times c351041 | 0.38 on other machines | 1.13 at bcf9fd4 | 2.65, with the read | Assembly | 4.62 network bytes per byte instead of 5.2, on one machine. **Not run on 60 nodes.** |
+| 480 × 16 KiB, GB/s | 0.53, and three times c351041 | 0.14 on other machines | 0.509 at bcf9fd4 | 0.89, with the read | Assembly | 4.85 instead of 5.35, likewise |
+
+| Prototype | Design |
+|---|---|
+| `poll` | The connection's reader stores and syncs the record, and the writer polls for its quorum |
+| `marker` | The marker syncs in parallel with frames of up to 256 KiB |
+| `halves` | A record is two halves and their parity. Unsafe: the fence does not decode them. |
+| `window` | A node starts at most one sync in 2 ms |
+| `long` | Concurrent writes of 1 MiB stay in their logs, whose nodes assemble fragments |
+| `serial` | The appends of all mounts share one command at a time |
+| `ahead` | Records have no data, as if it had been staged ahead. Unsafe: only the checkpoint stages it. |
+
+Only `ahead` gains clearly. It is an upper bound for its design, and still takes 6.3 to 7.3 times as long as `cp`, where the default takes 10.
 
 ## Why the marker stays before the acknowledgement
 
@@ -87,3 +127,15 @@ Seconds for 40 MiB, in five alternating runs:
 | Staging ahead, emulated | 0.93, 0.90, 0.91, 0.98, 1.06 |
 
 The [safe redesign](ordinary-programs.md#not-built) stages the source ahead, and makes each 64 KiB valid with a record without data. The emulation ran `cp` beside 640 delegated writes of 8 bytes, which are that design's messages and syncs without its checks. It takes 4.7 to 5.7 times as long as `cp`. Every design needs one durable write for each request, because a signal can end the call after any of them. The target is below that floor, so the protocol was not changed.
+
+## Programs
+
+Seconds in three alternating runs at a load average of about 190, with each output compared through another mount. The input has 23 MB, that of `awk` 5.4 MB, and that of `samtools sort` 150,000 reads.
+
+| | `cp` | `sendfile` | `awk` | `zcat` | `pigz` | `rsync` | `samtools sort` |
+|---|---|---|---|---|---|---|---|
+| Local ext4, buffered | 0.02, 0.02, 0.02 | 0.04, 0.04, 0.05 | 0.03, 0.04, 0.03 | 0.13, 0.15, 0.15 | 0.44, 0.38, 0.64 | 0.10, 0.11, 0.18 | 1.54, 1.39, 1.66 |
+| c351041 | 0.28, 0.21, 0.23 | 1.59, 1.40, 1.31 | 3.05, 2.69, 3.45 | 3.05, 3.85, 4.29 | 1.10, 0.71, 1.30 | 0.80, 0.59, 0.95 | 1.81, 1.66, 2.22 |
+| f47d000 | 0.21, 0.16, 0.14 | 1.94, 1.18, 2.04 | 1.90, 1.88, 2.47 | 2.98, 1.86, 3.59 | 0.96, 0.63, 1.18 | 0.73, 0.50, 0.96 | 1.91, 1.77, 2.09 |
+
+`awk` and `zcat` have the widest gaps to their local times beside `sendfile`. Each waits for one durable write of 4 to 64 KiB at a time.
