@@ -28,7 +28,7 @@ Coded records thus add packets, although they have fewer bytes.
 
 ## What was built
 
-The code is in ASSEMBLY_COMMIT.
+The code is in ceabfcc2.
 
 - A node keeps up to 96 MiB of records in memory until their checkpoint.
 - The writer sends a node of the log only the numbers of the records. The node computes its fragment or copy, and verifies it against the writer's checksums. After any refusal the writer sends the bytes, so durability does not depend on it.

@@ -17,7 +17,7 @@ The ratios to c351041 are from the scorecard of 44c092f on an idle machine. The 
 
 ## Each missed target
 
-PROTOTYPE_COMMIT has the prototypes and `scripts/bench_floors.py`, which alternated them with c351041 and `write-floor` three times on an idle 32-core EPYC, before a rebase of that commit. "Default" and every prototype include the [assembly of checkpoints](checkpoint-assembly.md), which was removed too. The files of one stream and of 16 × 1 MiB have half the scorecard's size.
+03b721dc has the prototypes and `scripts/bench_floors.py`, which alternated them with c351041 and `write-floor` three times on an idle 32-core EPYC, before a rebase of that commit. "Default" and every prototype include the [assembly of checkpoints](checkpoint-assembly.md), which was removed too. The files of one stream and of 16 × 1 MiB have half the scorecard's size.
 
 The floor is a bare write: one TCP round trip and one synced overwrite on each node. It has no FUSE, TLS, marker, checkpoint or read, so **it does not prove a target unreachable**.
 
