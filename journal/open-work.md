@@ -76,7 +76,7 @@ The scorecard ran three times on each of c351041 and 44c092f, alternately. [Perf
 
 | [On 60 nodes](design/handoff-on-separate-machines.md), one run each at bcf9fd4 | Result | Target |
 |---|---|---|
-| 180 × 4 MiB | 1.67 times MooseFS, and 61% of the limit | 2, and 70% |
+| 180 × 4 MiB | 1.67 times MooseFS, and 61% of the limit. At bd56aec on other machines: 2.02 times MooseFS and 1.68 times c351041. | 2, and 70% |
 | 480 × 128 KiB | 0.66 times MooseFS on other machines | Above 1, and three times c351041, which was not run |
 | 480 × 16 KiB | 57% of the limit | 60%, and three times c351041 |
 | The first with faults | No error, 81% of the rate, and 3.9 s | 90%, and 2 s |
@@ -130,5 +130,6 @@ The scorecard ran three times on each of c351041 and 44c092f, alternately. [Perf
 - Done since: [the parts of `Replica`](design/structure-split.md), `cluster/recovery`, `statemachine`, the terms, and one backoff.
 - Remains: seven types with 77 to 117 methods, the five race exclusions and the known-bug scripts.
 - Built too late to be checked, and not in the history: checkpoints that the nodes of a log compute (4.6 network bytes per byte instead of 5.2), and a prefetch for traversals (`du` 1.5 times as fast).
-- Not run on this code: both strict one-hour soaks, all planted bugs, and the figures for the Go client, `nereid cp`, MooseFS on one machine and e316b22.
+- No strict soak has passed. Seed 4101 with cut links had no violation in 30 minutes at 01056e7, but 1,091 availability findings beside CI. A repeat also had calls over 2 s beside CI. [Its changed memory check](design/test-changes.md) needs a review.
+- Not run on this code: both strict one-hour soaks, the scorecard, the snapshots' speed runs, all planted bugs, and the figures for the Go client, `nereid cp`, MooseFS on one machine and e316b22.
 - `TestManyStreamsFitInTheMemoryOfOneMount` peaks near 200 MiB against a limit of 256. `.ci/run` took 18.5 minutes beside other load.

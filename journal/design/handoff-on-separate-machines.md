@@ -54,3 +54,5 @@ The handoff has only single runs, and none of c351041. What are its ratios when 
 - In three minutes, which end with the start of the reference read, the mounts' logs named two nodes 34,000 and 22,000 times, and the third 6,700 times. Profile those two next.
 - 157 reference reads gave `EIO`, against 1,317 before.
 - `bench mixed` was not run.
+
+One round of 180 × 4 MiB followed on those machines, with 30 mounts: c351041 reached 1.14 GB/s, bd56aec 1.91 and MooseFS 0.94. Their longest calls took 2.8, 2.9 and 38 s, and none had an error. The next run, c351041 with 128 KiB, gave no result in almost five minutes, and the series ended there. The cluster cost 338 core-hours, about half of them idle.

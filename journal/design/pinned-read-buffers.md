@@ -1,5 +1,7 @@
 # An error for a read whose buffer an expiry has dropped (N16)
 
+**Removed.** This is the design of e18de27. It also gave `EIO` for the syncs of `TestConcurrentCallsLoseNoBytes`, which failed in 11 of 11 runs with faults.
+
 **Problem.** An expiry must drop every page, also one that a direct read has pinned as its buffer. The mount stores the bytes of its own synchronous reads itself. Those of any other read [reached no file](spilled-page-copies.md), and no call failed.
 
 **Decision.** The bytes are still lost, but the next `msync`, `fsync`, `close` or unlock gives `EIO`, so they are never confirmed. That needs two facts, in either order, since the file was last closed:

@@ -73,12 +73,7 @@ func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request ca
 		return nil
 	}
 	copies.Apply()
-	if hasCall, err := s.inspector.DeliverRead(request, data); hasCall || err != nil || !s.mappings.HasWritableFiles() {
-		return err
-	}
-	inodes, err := s.inspector.ListBufferInodes(request)
-	s.mappings.RecordReadBuffers(inodes)
-	return err
+	return s.inspector.DeliverRead(request, data)
 }
 
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {

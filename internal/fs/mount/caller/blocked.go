@@ -69,8 +69,9 @@ func isUninterruptible(taskDirectory int, name string) bool {
 }
 
 func listNumericNames(path string) (numbers []uint32) {
-	for _, name := range listNamesDirectly(path) {
-		if number, err := strconv.ParseUint(name, 10, 32); err == nil {
+	entries, _ := os.ReadDir(path) // The process may have exited.
+	for _, entry := range entries {
+		if number, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
 			numbers = append(numbers, uint32(number))
 		}
 	}

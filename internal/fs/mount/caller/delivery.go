@@ -100,39 +100,34 @@ func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error
 	}), err
 }
 
-// DeliverRead stores data, the reply to request, in the buffer of the blocked read call that has made request, if that buffer
-// is a shared mapping. It reports false if there is no such call. It can block in a page fault on a file of the mount.
-func (i *Inspector) DeliverRead(request Request, data []byte) (hasCall bool, _ error) {
+// DeliverRead stores data, the reply to request, in the buffer of the blocked read call that has made
+// request, if that buffer is a shared mapping. It can block in a page fault on a file of the mount.
+func (i *Inspector) DeliverRead(request Request, data []byte) error {
 	blockedCall, err := i.readSystemCall(request.ThreadID)
 	if err != nil {
-		return false, ignoreNotInspectable(err)
+		return ignoreNotInspectable(err)
 	}
 	arguments, err := decodeTransfer(request.ThreadID, blockedCall)
 	if err != nil || arguments.isWrite {
-		return false, ignoreNotInspectable(err)
+		return ignoreNotInspectable(err)
 	}
-	callLength := sumLengths(arguments.segments)
-	isMapped, err := hasMappedSegment(request.ThreadID, arguments.segments)
-	if err != nil {
-		return false, ignoreNotInspectable(classifyError("the mappings of a reader", err))
-	} else if !isMapped && callLength == int64(request.Length) {
-		return true, nil
+	if isMapped, err := hasMappedSegment(request.ThreadID, arguments.segments); err != nil {
+		return ignoreNotInspectable(classifyError("the mappings of a reader", err))
+	} else if !isMapped {
+		return nil
 	}
 	offset, err := arguments.readOffset(request.ThreadID)
 	if err == nil {
 		err = verifyFile(request, arguments.descriptor)
 	}
 	position := request.Offset - offset
-	if err != nil || position < 0 || position+int64(request.Length) > callLength {
-		return false, ignoreNotInspectable(err)
+	if err != nil || position < 0 || position+int64(request.Length) > sumLengths(arguments.segments) {
+		return ignoreNotInspectable(err)
 	}
-	if i.limits.getRequestLength(arguments.segments, position, callLength) != request.Length && hasRing(request.ThreadID) {
-		return false, nil // A ring has made the request on the return path of that call.
+	if i.limits.getRequestLength(arguments.segments, position, sumLengths(arguments.segments)) != request.Length && hasRing(request.ThreadID) {
+		return nil // A ring has made the request on the return path of that call.
 	}
-	if !isMapped {
-		return true, nil
-	}
-	return true, runWithoutDescriptors(func() error {
+	return runWithoutDescriptors(func() error {
 		return storeSegments(request.ThreadID, sliceSegments(arguments.segments, position, len(data)), data)
 	})
 }

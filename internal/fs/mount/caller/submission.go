@@ -17,9 +17,7 @@ const (
 	// maxEntryCount is the default of fs.aio-max-nr, and also covers the largest ring.
 	maxEntryCount = 65536
 
-	aioRead        = 0
 	aioWrite       = 1
-	aioReadVector  = 7
 	aioWriteVector = 8
 
 	ringReadVector       = 1
@@ -49,7 +47,7 @@ type submission struct {
 	flags              uint32
 }
 
-// listSubmissions returns the submissions of blockedCall if blockedCall is io_submit, and otherwise the entries of the thread's rings.
+// listSubmissions returns the writes of blockedCall if that is io_submit, and otherwise the entries of the thread's rings.
 func listSubmissions(threadID uint32, blockedCall systemCall) ([]submission, error) {
 	if blockedCall.number == unix.SYS_IO_SUBMIT {
 		return listAIOSubmissions(threadID, blockedCall)
@@ -70,12 +68,11 @@ func listAIOSubmissions(threadID uint32, call systemCall) (submissions []submiss
 		} else if err != nil {
 			return nil, err
 		}
-		switch opcode := order.Uint16(entry[16:]); opcode {
-		case aioRead, aioWrite, aioReadVector, aioWriteVector:
+		if opcode := order.Uint16(entry[16:]); opcode == aioWrite || opcode == aioWriteVector {
 			submissions = append(submissions, submission{
 				flags: order.Uint32(entry[12:]), descriptor: int32(order.Uint32(entry[20:])),
 				address: order.Uint64(entry[24:]), length: order.Uint64(entry[32:]), offset: int64(order.Uint64(entry[40:])),
-				isWrite: opcode == aioWrite || opcode == aioWriteVector, isVector: opcode == aioReadVector || opcode == aioWriteVector, isCompat: call.isCompat,
+				isWrite: true, isVector: opcode == aioWriteVector, isCompat: call.isCompat,
 			})
 		}
 	}

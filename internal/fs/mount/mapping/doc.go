@@ -14,8 +14,7 @@
 //     mount's copy of their page, and lie within the file (pagecopy.go, writeback.go).
 //  3. A page that can be dirty is updated in place, because a direct read may have pinned it as its
 //     buffer. Only an expiry, a truncation of the page or a failed commit drops it. At the limit on
-//     copies, those move to a local file instead (budget.go, spill.go). After an expiry that may have dropped
-//     such a buffer, the next sync fails (pinned.go).
+//     copies, those move to a local file instead (budget.go, spill.go).
 //  4. The size of the mapping inode is a multiple of the page length, so the kernel zeroes nothing,
 //     and it covers the file. A page read beyond the file fails, which gives SIGBUS (size.go).
 //  5. A call on the main inode sees the earlier stores. Its handler calls Server.FlushStores before it
@@ -31,7 +30,7 @@
 //  3. An expiry waits for writebacks, and so for nothing that needs the cluster.
 //  4. A page read waits for the commits of its pages, and for the cluster.
 //  5. An update waits for page reads, commits and writebacks. It never needs the inode lock.
-//  6. msync holds the inode lock, and waits for an expiry and for the updates of other mounts. A flush waits for that lock.
+//  6. msync holds the inode lock, and waits for the updates of other mounts. A flush waits for that lock.
 //
 // Lock order: mappedFile.updateSlot, sizeMutex, commitLock or copyBudget.spillMutex, Server.mutex, mappedFile.mutex.
 // See journal/design/mapping-inode.md.

@@ -55,7 +55,6 @@ func (f *mappedFile) Expire() {
 		f.coverSize(unboundedSize)
 		return
 	}
-	defer f.beginPinCheck()()
 	// A lowering can be waiting for a writeback.
 	defer holdCount(&f.server.dropCount)()
 	defer holdCount(&f.runningExpiryCount)()

@@ -56,16 +56,8 @@ func (h *Handle) SyncStores(ctx context.Context, point SyncPoint) error {
 	if err := h.file.flushStores(ctx); err != nil {
 		return err
 	}
-	return h.file.completeSync(h, point)
-}
-
-// completeSync follows the writeback for a call at point through handle, which may be nil, and returns its error.
-func (f *mappedFile) completeSync(handle *Handle, point SyncPoint) error {
-	f.waitUntilPublished()
-	if err := f.waitForPinChecks(); err != nil {
-		return err
-	}
-	return f.reportFailure(handle, point)
+	h.file.waitUntilPublished()
+	return h.file.reportFailure(h, point)
 }
 
 func (f *mappedFile) recordFailureLocked(cause error) {

@@ -72,7 +72,6 @@ type mappedFile struct {
 	writebackState
 	flushState
 	publicationState
-	pinState
 	// unseenFailure is nil, or a failure that no call has reported. Later handles inherit it.
 	unseenFailure error
 }
@@ -164,7 +163,6 @@ func (f *mappedFile) removeReference() (content *fs.File) {
 	if isLast {
 		f.discardCopiesLocked(f.pages.sequence, selectEveryBlock)
 		f.needsCopies, f.isSharedMemory, f.hasUncopiedPages = false, false, f.hasPages
-		f.mayBeReadBuffer, f.hasUnreportedDrop = false, false
 		if f.mayHaveStores.Swap(false) {
 			s.addWritableFileCount(-1)
 		}

@@ -131,7 +131,8 @@ func (h *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (ui
 // Fsync serves msync, which has written back its pages.
 func (h *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	backing := h.getBackingFile(input.Fh)
-	return h.getStatus(&input.InHeader, backing.file.completeSync(backing.handle, AtSync))
+	backing.file.waitUntilPublished()
+	return h.getStatus(&input.InHeader, backing.file.reportFailure(backing.handle, AtSync))
 }
 
 func (h *handler) getStatus(header *fuse.InHeader, err error) fuse.Status {

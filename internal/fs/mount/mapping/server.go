@@ -13,7 +13,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
@@ -58,7 +57,6 @@ type Server struct {
 	// writebackCount counts the unanswered writebacks.
 	writebackCount atomic.Int32
 	writableFiles  writableFiles
-	foreignReaders caller.ForeignReaderScanner
 	// readCount counts the page reads.
 	readCount atomic.Uint64
 
