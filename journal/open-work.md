@@ -18,7 +18,9 @@ N16 and K15 are limits in the [failure model](../docs/failure-model.md). T28, T2
 | Fixed, lightly tested | | LMDB and SQLite after a lost lock (c041348), and a late page update that undid a mapped store during an expiry. For the second, forced expiries lost a store in 12 of 12 runs before. Afterwards one passed, and five timed out without a loss. |
 | Wrong answer | K15, formerly T138 | A cut-off mount that needs [over 5 s to drop its pages](design/expiry-margin.md) has stale mappings. Some bound is unavoidable, but 5 s is a choice. Pausing the mapping processes harms them. |
 | Failed calls | N36, T91, T223 | Regressions of the size cache and the read gate. N36 fell from 40 of 4,443 splices to 28 of 5,368, and [has no known fix](design/size-cache.md). Its rest has no test. |
-| Failed calls | K34 | At 1.4 s of latency, writes gave `EIO` and a read hung for over 260 s. A request that its coordinator repeats for over 40 s can end as `EXPIRED`. |
+| Stalls | K34 | At 1.4 s of latency, reads wait until the delay ends. Its `EIO` did not recur in four runs. |
+| Stalls | T228 | Since a01afe0, the failure of the leader of a file with 32 or more subscribers stalls a write for 2.1 to 2.9 s, in virtual time |
+| Loss | | `cp -r --update` still loses later writes through a descriptor on another mount, or an `open` that races with its exchange |
 | Stalls | T113, T222 | No error in the last runs. A slow link stalls calls for 4 to 8 s, and for the whole fault if another node is down. A half-open connection stalls them for 6 s. |
 | Failed calls | T44, T26, T142, K20, N19, T13, T102, T204, T28, T232 | Not worked on |
 
@@ -98,7 +100,7 @@ The scorecard ran three times on each of c351041 and 44c092f, alternately. [Perf
 |---|---|---|
 | [No node above 1.5 times the median](design/load-placement.md) | 1.06 to 1.29 in CPU time on nine nodes | Logs and chunks count as no load |
 | [Upkeep under 10% of a core](design/mount-upkeep.md) | About 2 cores before the lease proxies | Measure with 2,000 real mounts |
-| [One directory and one log at 2.5 times; fair queues](design/one-directory.md) | About 1.1 times. A quiet client slows 2 to 2.9 times instead of 6 to 7. | 300 appenders are unmeasured |
+| [One directory and one log at 2.5 times; fair queues](design/one-directory.md) | About 1.1 times. A quiet client slows 2 to 2.9 times instead of 6 to 7. | 300 appenders are no faster than at c351041 |
 | Repair and scrub | The scrub is in disk order, and `status` gives the rates. Backfill in disk order was tried on modeled hard disks, and removed. | Real hard disks |
 | 20,000 deletions/s | 400,000 orphans in 98 s, the last 157,000 in 10 s, on a busy machine | One node still reclaims a directory's orphans |
 | [Merges](design/range-merges.md) | 1,500 seeds with 15,618 merges, and 347 merges of real processes under faults: no violation | A small, busy data range can merge and split every 10 minutes |
@@ -120,7 +122,7 @@ The scorecard ran three times on each of c351041 and 44c092f, alternately. [Perf
 | The commands, `.snapshots`, `cp -r`, `rm -r` and the manual's procedures | Built, and tested in CI | |
 | The history check and the simulation | 183 snapshots under skewed clocks, and 200 seeds in CI: no violation | The soak does not detect a missing pause, and one seed had 183 slow calls on a busy machine. |
 | Space returns, also on full disks | Met on three nodes | A tester once saw 31 inodes 75 s after removing everything |
-| Creation under 3 s with 10,000 ranges under load | 0.12 s in virtual time | Real time, and the cost of 11 snapshots |
+| Creation under 3 s with 10,000 ranges under load | 5.3 to 7.4 s on three contended cores, which were the limit | A quiet machine, also for the cost of 11 snapshots |
 | `cp -r` 50 times `rsync`; `rm -r` 20 times | 98 and 116 times, in one run each on a busy machine | Three alternating runs |
 | An independent tester | Nine finds, none in a snapshot's content. All pass at 29a85d5. | |
 
@@ -129,7 +131,7 @@ The scorecard ran three times on each of c351041 and 44c092f, alternately. [Perf
 - Done: `logclient`, `chunkclient`, `capacity`, `identity`, `quorum`, `liveness`, status collection in `monitor`, the known issues, the failure model, the README, the page for pipeline authors and this journal's index.
 - Done since: [the parts of `Replica`](design/structure-split.md), `cluster/recovery`, `statemachine`, the terms, and one backoff.
 - Remains: seven types with 77 to 117 methods, the five race exclusions and the known-bug scripts.
-- Built too late to be checked, and not in the history: checkpoints that the nodes of a log compute (4.6 network bytes per byte instead of 5.2), and a prefetch for traversals (`du` 1.5 times as fast).
+- Built too late to be checked: checkpoints that the nodes of a log compute (ceabfcc, removed), and a prefetch for traversals (`du` 1.5 times as fast; not in the history).
 - No strict soak has passed. Seed 4101 with cut links had no violation in 30 minutes at 01056e7, but 1,091 availability findings beside CI. A repeat also had calls over 2 s beside CI. [Its changed memory check](design/test-changes.md) needs a review.
 - Not run on this code: both strict one-hour soaks, the scorecard, the snapshots' speed runs, all planted bugs, and the figures for the Go client, `nereid cp`, MooseFS on one machine and e316b22.
 - `TestManyStreamsFitInTheMemoryOfOneMount` peaks near 200 MiB against a limit of 256. `.ci/run` took 18.5 minutes beside other load.

@@ -70,6 +70,7 @@ func TestFileOfAnotherConnectionBecomesBackingFile(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
+	openEmptyFile(t, connection) // This waits for the reply to INIT, before which the registration gives EPERM.
 	backingID, err := connection.RegisterBackingFile(owner, "file")
 	if errors.Is(err, unix.ENOTTY) || errors.Is(err, unix.EOPNOTSUPP) {
 		t.Skip("the kernel lacks FUSE passthrough")
