@@ -135,3 +135,4 @@ The scorecard ran three times on each of c351041 and 44c092f, alternately. [Perf
 - No strict soak has passed. Seed 4101 with cut links had no violation in 30 minutes at 01056e7, but 1,091 availability findings beside CI. A repeat also had calls over 2 s beside CI. [Its changed memory check](design/test-changes.md) needs a review.
 - Not run on this code: both strict one-hour soaks, the scorecard, the snapshots' speed runs, all planted bugs, and the figures for the Go client, `nereid cp`, MooseFS on one machine and e316b22.
 - `TestManyStreamsFitInTheMemoryOfOneMount` peaks near 200 MiB against a limit of 256. `.ci/run` took 18.5 minutes beside other load.
+- The one-hour soak with cut links at 7d7741b failed: of 7.2 million calls, one `pread` gave an unexpected `EPERM` (compare T232), and there were 30 availability findings, all beside CI.
