@@ -105,8 +105,14 @@ func TestWriteFormatFixture(t *testing.T) {
 	c := newCluster(t)
 	// The small cache makes the engines flush tables.
 	c.control("start", "--nodes", strconv.Itoa(codingNodeCount), "--mounts", "1", "--node-flag=--cache-size=2MiB", "--mount-flag=--metrics-address=127.0.0.1:0")
+	c.runClient("acl", "enable")
+	c.control("kill-mount", "0")
+	c.control("start-mount", "0")
 	root := c.getMountPath(0, "")
 	writeFixtureTree(t, root)
+	c.writeFixtureFeatures()
+	features, err := json.MarshalIndent(c.buildFeatureManifest(), "", "\t")
+	require.NoError(t, err)
 	require.True(t, c.isCoded("/a/chunked"))
 	writeFile(t, c.getMountPath(0, "only in the log"), generateCompressibleBytes("log", 30_000))
 	writeFile(t, c.getMountPath(0, "orphan"), generateCompressibleBytes("orphan", 300_000))
@@ -137,4 +143,5 @@ func TestWriteFormatFixture(t *testing.T) {
 	require.NoError(t, os.MkdirAll(fixtureDirectory, 0o755))
 	requireSuccess(t, exec.Command("tar", arguments...))
 	writeFile(t, getFixturePath(".json"), append(manifest, '\n'))
+	writeFile(t, getFixturePath(featuresSuffix), append(features, '\n'))
 }

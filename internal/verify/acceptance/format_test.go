@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/assert"
@@ -86,7 +87,9 @@ func readXattrs(t *testing.T, path string) (values map[string]string) {
 		if values == nil {
 			values = map[string]string{}
 		}
-		values[name] = string(buffer[:length])
+		if values[name] = string(buffer[:length]); !utf8.ValidString(values[name]) {
+			values[name] = fmt.Sprintf("%#x", buffer[:length]) // JSON cannot hold the bytes of an ACL.
+		}
 	}
 	return values
 }
@@ -129,6 +132,7 @@ func TestEveryStoredFormatIsReadable(t *testing.T) {
 			c := extractFixture(t, archivePath)
 			c.control("start", "--mounts", "2")
 			require.Equal(t, expected, buildManifest(t, c.getMountPath(0, "")))
+			requireFixtureFeatures(t, c, archivePath)
 
 			inodes, files := map[uint64]bool{}, maps.Clone(expected)
 			delete(files, "/") // The handoff changes the root.
@@ -146,6 +150,7 @@ func TestEveryStoredFormatIsReadable(t *testing.T) {
 			}
 			waitUntil(t, "the large files are coded", func() bool { return c.isCoded("/a/chunked") && c.isCoded("/a/b/patched") })
 			require.Subset(t, buildManifest(t, c.getMountPath(1, "")), files)
+			requireFixtureFeatures(t, c, archivePath)
 			c.runClient("fsck")
 			// A node that cannot read its store rebuilds it from its peers, which would hide the failure.
 			for _, index := range []string{"0", "1", "2"} {

@@ -297,6 +297,7 @@ func TestBackupOfEveryStoredFormatIsRestored(t *testing.T) {
 			}
 			c.control("start", "--mounts", "1")
 			require.Equal(t, expected, buildManifest(t, c.getMountPath(0, "")))
+			requireFixtureFeatures(t, c, archivePath)
 			c.waitForLiveNodes(len(entries))
 			c.runClient("fsck")
 			staleStores, err := filepath.Glob(c.getPath("node", "*", "stale-*"))
