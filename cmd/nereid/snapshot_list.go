@@ -43,7 +43,7 @@ func newSnapshotListCommand() *cobra.Command {
 func (l snapshotList) String() string {
 	footer := l.Schedule.String()
 	if l.LacksSpace {
-		footer += fmt.Sprintf("\nUnder %d%% of the space is available, so no snapshot is created, and old scheduled ones are deleted.", namedsnapshot.MinAvailablePercent)
+		footer += fmt.Sprintf("\nUnder %d%% of the space is available, so no snapshot is created.", namedsnapshot.MinAvailablePercent)
 	}
 	if len(l.Snapshots) == 0 {
 		return "No snapshot exists.\n" + footer

@@ -1,8 +1,10 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,6 +24,16 @@ type SnapshotStatus struct {
 	// ScheduleFailure is the reason for which a due snapshot does not exist.
 	ScheduleFailure string `json:"schedule_failure,omitempty"`
 	LacksSpace      bool   `json:"lacks_space,omitempty"`
+	// Largest has up to maxLargestSnapshotCount snapshots that retain bytes, in descending order of those.
+	Largest []SnapshotSize `json:"largest,omitempty"`
+}
+
+const maxLargestSnapshotCount = 3
+
+// SnapshotSize counts the file bytes of which a snapshot is the newest holder.
+type SnapshotSize struct {
+	Name          string `json:"name"`
+	RetainedBytes int64  `json:"retained_bytes"`
 }
 
 // BuildSnapshotStatus returns the zero value for a nil catalog.
@@ -32,11 +44,30 @@ func BuildSnapshotStatus(catalog *wire.SnapshotCatalog) SnapshotStatus {
 			status.Count++
 			status.NewestUnixSeconds = time.Unix(0, snapshot.CreationTime).Unix()
 		}
+		if snapshot.IsReadable() && snapshot.RetainedBytes > 0 {
+			status.Largest = append(status.Largest, SnapshotSize{QuoteName(snapshot.Name), snapshot.RetainedBytes})
+		}
 		if snapshot.State == wire.NamedSnapshot_DAMAGED {
 			status.DamagedNames = append(status.DamagedNames, QuoteName(snapshot.Name))
 		}
 	}
+	slices.SortStableFunc(status.Largest, func(a, b SnapshotSize) int { return cmp.Compare(b.RetainedBytes, a.RetainedBytes) })
+	status.Largest = status.Largest[:min(len(status.Largest), maxLargestSnapshotCount)]
 	return status
+}
+
+// describeShortage returns the texts of the problem snapshots_lack_space.
+func (s *SnapshotStatus) describeShortage() (summary, action string) {
+	summary = fmt.Sprintf("Less than %d%% of the space is available, and snapshots retain %s", namedsnapshot.MinAvailablePercent, humanize.IBytes(uint64(s.RetainedBytes)))
+	if len(s.Largest) == 0 {
+		return summary, "No snapshot is created. Start the nodes that are down, free the full disks, or add a node."
+	}
+	var sizes []string
+	for _, snapshot := range s.Largest {
+		sizes = append(sizes, fmt.Sprintf("%s (%s)", snapshot.Name, humanize.IBytes(uint64(snapshot.RetainedBytes))))
+	}
+	return summary + ". The largest: " + strings.Join(sizes, ", "),
+		"No snapshot is created. Add a node, or run 'nereid snapshot delete'. Bytes return once no older snapshot has them either."
 }
 
 func findSnapshotProblems(status *Status) (problems []Problem) {
@@ -52,9 +83,8 @@ func findSnapshotProblems(status *Status) (problems []Problem) {
 			"Remove the cause. The schedule tries again by itself.")
 	}
 	if snapshots.LacksSpace && snapshots.Count > 0 {
-		addProblem("snapshots_lack_space", SeverityWarning,
-			fmt.Sprintf("Less than %d%% of the space is available, and snapshots retain %s", namedsnapshot.MinAvailablePercent, humanize.IBytes(uint64(snapshots.RetainedBytes))),
-			"No snapshot is created, and the scheduled ones are deleted, except the newest. Delete snapshots and files, or add a node.")
+		summary, action := snapshots.describeShortage()
+		addProblem("snapshots_lack_space", SeverityWarning, summary, action)
 	}
 	if count := len(snapshots.DamagedNames); count > 0 {
 		addProblem("snapshot_damaged", SeverityWarning, fmt.Sprintf("%s damaged by a recovery: %s", FormatCount(count, "snapshot"), formatNames(snapshots.DamagedNames)),

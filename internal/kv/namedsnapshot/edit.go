@@ -14,7 +14,7 @@ import (
 const (
 	// MaxCount bounds the snapshots, because each range rewrites its list with every batch of commands.
 	MaxCount = 64
-	// MinAvailablePercent is the available part of the space below which no snapshot is created, and scheduled ones are deleted.
+	// MinAvailablePercent is the available part of the space below which no snapshot is created.
 	MinAvailablePercent = 10
 	maxNameBytes        = 255
 )

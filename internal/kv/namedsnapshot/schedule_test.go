@@ -1,6 +1,8 @@
 package namedsnapshot_test
 
 import (
+	"bytes"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -87,7 +89,30 @@ func TestFullDisksEndNoSnapshotAndAdmitItsDeletion(t *testing.T) {
 	})
 }
 
-func TestScheduleRotatesAndFullDisksLeaveItsNewestSnapshot(t *testing.T) {
+// deletionRecorder is a log that keeps the lines about the deletions of the schedule.
+type deletionRecorder chan string
+
+func (r deletionRecorder) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("the schedule deletes")) {
+		r <- string(line)
+	}
+	return len(line), nil
+}
+
+func TestScheduleLogsEachDeletion(t *testing.T) {
+	lines := make(deletionRecorder, 100)
+	runWithFixture(t, testcluster.Config{Logger: slog.New(slog.NewTextHandler(lines, nil))}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.catalog.SetSchedule(t.Context(), &wire.SnapshotSchedule{HourlyCount: 1}))
+		f.waitForSnapshots("hourly-2000-01-01T00")
+		require.Empty(t, lines)
+		f.advanceClocks(time.Hour)
+		f.waitForSnapshots("hourly-2000-01-01T01")
+		require.Len(t, lines, 1)
+		require.Contains(t, <-lines, "name=hourly-2000-01-01T00")
+	})
+}
+
+func TestScheduleRotatesAndFullDisksDeleteNoSnapshot(t *testing.T) {
 	runWithFreeBytes(t, func(t *testing.T, f *fixture, freeBytes *atomic.Uint64) {
 		f.createFile("file", stagedLength)
 		f.createSnapshot("manual")
@@ -101,9 +126,8 @@ func TestScheduleRotatesAndFullDisksLeaveItsNewestSnapshot(t *testing.T) {
 
 		f.fillDisks(freeBytes)
 		f.advanceClocks(time.Hour)
-		f.waitForSnapshots("manual", "hourly-2000-01-01T02")
-		time.Sleep(2 * time.Minute)
-		f.waitForSnapshots("manual", "hourly-2000-01-01T02")
+		time.Sleep(5 * time.Minute)
+		f.waitForSnapshots("manual", "hourly-2000-01-01T01", "hourly-2000-01-01T02")
 		require.Contains(t, f.readCatalog().ScheduleFailure, "hourly-2000-01-01T03 was not created: less than 10%")
 		require.True(t, f.hasProblem("snapshot_schedule_failing") && f.hasProblem("snapshots_lack_space"))
 		require.Contains(t, f.readMetrics(), "snapshots_schedule_failing 1")

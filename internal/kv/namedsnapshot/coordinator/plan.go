@@ -22,14 +22,13 @@ var errLacksSpace = fmt.Errorf("less than %d%% of the cluster's space is availab
 type planInputs struct {
 	now        time.Time
 	lacksSpace bool
-	// mustFreeSpace asks for the deletion of one scheduled snapshot.
-	mustFreeSpace bool
 	// refusal, if not nil, prevents creations.
 	refusal error
 }
 
 // advanceCatalog makes the changes that need no answer of a range. catalog has version.
-func advanceCatalog(catalog *wire.SnapshotCatalog, version int64, current planInputs) {
+// It returns the snapshots that the schedule deletes. A lack of space deletes none: ENOSPC loses no data, and a deletion does.
+func advanceCatalog(catalog *wire.SnapshotCatalog, version int64, current planInputs) (surplus []*wire.NamedSnapshot) {
 	if catalog.LacksSpace = current.lacksSpace; current.lacksSpace {
 		current.refusal = errLacksSpace
 	}
@@ -41,7 +40,7 @@ func advanceCatalog(catalog *wire.SnapshotCatalog, version int64, current planIn
 			failCreation(snapshot, current.refusal, current.now)
 		}
 	}
-	applySchedule(catalog, version, current)
+	return applySchedule(catalog, version, current)
 }
 
 // getStateAge also counts a step of the clock into the past, which must not prolong a state.

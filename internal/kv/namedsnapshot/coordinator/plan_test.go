@@ -29,7 +29,6 @@ func (c *testCatalog) runPasses(failure error) {
 	for range 2*len(periods) + 1 {
 		c.version += 2
 		advanceCatalog(c.SnapshotCatalog, c.version, c.planInputs)
-		c.mustFreeSpace = false
 		if request := beginAttempt(c.SnapshotCatalog, c.version+1, c.now); request != nil {
 			finishAttempt(c.SnapshotCatalog, request, cut{timestamp: c.version}, failure, c.now)
 		}
@@ -106,16 +105,16 @@ func TestFailingScheduleDeletesNothingAndTriesAgain(t *testing.T) {
 	require.Contains(t, c.ScheduleFailure, "the limit is 64")
 }
 
-func TestLackOfSpaceDeletesOneScheduledSnapshotAtATime(t *testing.T) {
-	c := newTestCatalog(&wire.SnapshotSchedule{HourlyCount: 5})
+func TestLackOfSpaceDeletesNoSnapshot(t *testing.T) {
+	c := newTestCatalog(&wire.SnapshotSchedule{HourlyCount: 3})
 	c.addManual(t, "manual")
 	c.runHours(3)
-	for _, expectedCount := range []int{3, 2, 2} {
-		c.lacksSpace, c.mustFreeSpace = true, true
-		c.runHours(1)
-		require.Len(t, c.listNames(), expectedCount)
-	}
-	require.Equal(t, []string{"manual", "hourly-2027-01-09T14"}, c.listNames())
+	c.lacksSpace = true
+	c.runHours(48)
+	require.Equal(t, []string{"manual", "hourly-2027-01-09T12", "hourly-2027-01-09T13", "hourly-2027-01-09T14"}, c.listNames())
+	c.lacksSpace = false
+	c.runPasses(nil)
+	require.Equal(t, []string{"manual", "hourly-2027-01-09T13", "hourly-2027-01-09T14", "hourly-2027-01-11T14"}, c.listNames())
 }
 
 func TestEndedAttemptDoesNotBecomeReady(t *testing.T) {

@@ -19,8 +19,6 @@ const (
 	// The pause between two reconciliations, with and without snapshots.
 	reconciliationInterval     = 10 * time.Second
 	idleReconciliationInterval = 5 * time.Minute
-	// spaceReturnDelay is how long space must be lacking before each deletion. It exceeds the time in which a deletion returns its space.
-	spaceReturnDelay = 90 * time.Second
 )
 
 var attemptBackoff = backoff.Exponential{Initial: 50 * time.Millisecond, Max: 5 * time.Second}
@@ -44,8 +42,6 @@ type coordinator struct {
 	Config
 	creation           creation
 	reconciliationTime time.Time
-	// shortageTime is when the lack of space began or last caused a deletion. It is zero while there is space.
-	shortageTime time.Time
 }
 
 // Run coordinates whenever this node leads the catalog's range, until ctx ends.
@@ -71,10 +67,16 @@ func (c *coordinator) readTime() time.Time { return time.Unix(0, c.ReadWallTime(
 func (c *coordinator) runPass(ctx context.Context, local *wire.SnapshotCatalog) (err error) {
 	current, advanced := c.observeConditions(), local.CloneVT()
 	if advanceCatalog(advanced, 0, current); !proto.Equal(advanced, local) {
-		if local, _, err = c.Catalog.Update(ctx, func(catalog *wire.SnapshotCatalog, version int64) error {
-			advanceCatalog(catalog, version, current)
+		var surplus []*wire.NamedSnapshot
+		local, _, err = c.Catalog.Update(ctx, func(catalog *wire.SnapshotCatalog, version int64) error {
+			surplus = advanceCatalog(catalog, version, current)
 			return nil
-		}); err != nil {
+		})
+		// An update that has returned an error may have taken effect.
+		for _, snapshot := range surplus {
+			c.Logger.Info("the schedule deletes a snapshot that exceeds the count of its period", "name", snapshot.Name, "retained_bytes", snapshot.RetainedBytes)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -94,16 +96,7 @@ func (c *coordinator) runPass(ctx context.Context, local *wire.SnapshotCatalog) 
 }
 
 func (c *coordinator) observeConditions() planInputs {
-	current := planInputs{now: c.readTime(), lacksSpace: lacksSpace(c.GetSpace().GetFiles()), refusal: c.CheckCreation()}
-	switch {
-	case !current.lacksSpace:
-		c.shortageTime = time.Time{}
-	case c.shortageTime.IsZero():
-		c.shortageTime = time.Now()
-	case time.Since(c.shortageTime) >= spaceReturnDelay:
-		c.shortageTime, current.mustFreeSpace = time.Now(), true
-	}
-	return current
+	return planInputs{now: c.readTime(), lacksSpace: lacksSpace(c.GetSpace().GetFiles()), refusal: c.CheckCreation()}
 }
 
 // lacksSpace omits the reserve and the space of other programs, as the percentage of df does.

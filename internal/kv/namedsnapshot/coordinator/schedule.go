@@ -29,32 +29,24 @@ func (p period) formatName(now time.Time) string {
 	return now.UTC().Truncate(p.duration).Format(p.nameLayout)
 }
 
-// applySchedule requests the snapshots that are due, and deletes the surplus ones.
-func applySchedule(catalog *wire.SnapshotCatalog, version int64, current planInputs) {
+// applySchedule requests the snapshots that are due, and deletes and returns those that exceed the count of their period.
+func applySchedule(catalog *wire.SnapshotCatalog, version int64, current planInputs) (surplus []*wire.NamedSnapshot) {
 	isComplete := true
 	for _, p := range periods {
 		count := int(p.getCount(catalog.Schedule))
 		if count == 0 {
 			continue
 		}
-		kept := listReadable(catalog, func(kind wire.NamedSnapshot_Period) bool { return kind == p.kind })
+		kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(snapshot *wire.NamedSnapshot) bool { return !snapshot.IsReadable() || snapshot.Period != p.kind })
 		for _, snapshot := range kept[:max(len(kept)-count, 0)] {
-			snapshot.State = wire.NamedSnapshot_DELETING
+			snapshot.State, surplus = wire.NamedSnapshot_DELETING, append(surplus, snapshot)
 		}
 		isComplete = requestIfDue(catalog, version, p, current) && isComplete
 	}
 	if isComplete {
 		catalog.ScheduleFailure = ""
 	}
-	scheduled := listReadable(catalog, func(kind wire.NamedSnapshot_Period) bool { return kind != wire.NamedSnapshot_MANUAL })
-	// The space of an unfinished deletion has yet to return.
-	if current.mustFreeSpace && len(scheduled) > 1 && findFirstInState(catalog, wire.NamedSnapshot_DELETING) == nil {
-		scheduled[0].State = wire.NamedSnapshot_DELETING
-	}
-}
-
-func listReadable(catalog *wire.SnapshotCatalog, isSelected func(wire.NamedSnapshot_Period) bool) []*wire.NamedSnapshot {
-	return slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(snapshot *wire.NamedSnapshot) bool { return !snapshot.IsReadable() || !isSelected(snapshot.Period) })
+	return surplus
 }
 
 // requestIfDue reports whether the current interval of p has had its snapshot. One that was deleted is not created again.
