@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/nereidfs/nereid/client"
+	"github.com/nereidfs/nereid/internal/fs/mountedpath"
 )
 
 type copyOptions struct {
@@ -74,16 +74,6 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 	if options.tree.isRecursive {
 		return runTreeCopy(ctx, options, source, destination)
 	}
-	if source.isCluster {
-		// See runWrite for why a copy from a local source catches no signal.
-		var stop context.CancelFunc
-		ctx, stop = catchInterrupt(ctx)
-		defer stop()
-		if !signal.Ignored(syscall.SIGHUP) { // nohup(1) ignores it
-			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-			defer stop()
-		}
-	}
 	if !source.isCluster && !destination.isCluster {
 		return copyFile(ctx, options, nil, source, destination)
 	}
@@ -124,7 +114,21 @@ func copyFile(ctx context.Context, options copyOptions, cluster *client.Client, 
 	if err := copyStream(writer, input); err != nil {
 		return err
 	}
+	if !source.isCluster && info.Mode().IsRegular() && mountedpath.IsInMount(fmt.Sprint("/proc/self/fd/", input.(*os.File).Fd())) {
+		if err := checkUnchanged(input, info); err != nil {
+			return fmt.Errorf("%s: %w", source, err)
+		}
+	}
 	return output.Commit()
+}
+
+// checkUnchanged fails unless all reads of input since initial have seen one version. Each change of a file in a mount raises its ctime.
+func checkUnchanged(input fs.File, initial fs.FileInfo) error {
+	latest, err := input.Stat()
+	if err == nil && (latest.Size() != initial.Size() || latest.Sys().(*syscall.Stat_t).Ctim != initial.Sys().(*syscall.Stat_t).Ctim) {
+		return fmt.Errorf("the file changed during the copy: repeat it, or name the source as %s/PATH, which reads one snapshot", clusterPrefix)
+	}
+	return err
 }
 
 func (l location) openFile(ctx context.Context, cluster *client.Client) (fs.File, error) {

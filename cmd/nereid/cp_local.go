@@ -1,13 +1,14 @@
 package main
 
 import (
-	"crypto/rand"
-	"errors"
-	"fmt"
 	"io/fs"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -32,20 +33,8 @@ func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) 
 		if mountedpath.IsInMount(path) {
 			return beginOverwrite(mountedpath.BeginWrite(path))
 		}
-		if err := treecopy.CheckOverwrite(path); err != nil {
-			return nil, err
-		}
-		permissions = 0o600 // Commit sets those of the existing file.
 	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	// The temporary name does not contain that of path, which may already have the maximum length.
-	file, err := os.OpenFile(atomicfile.GetSiblingPath(path, ".nereid-cp-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
-	if err != nil {
-		return nil, fmt.Errorf("create %s: %w", path, err)
-	}
-	return &temporaryFile{file: file, destinationPath: path}, nil
+	return createTemporaryFile(path, permissions)
 }
 
 // isStandardOutput recognizes /dev/stdout also if it is redirected to a regular file.
@@ -88,11 +77,54 @@ func (f specialFile) Write(data []byte) (int, error) { return f.file.Write(data)
 func (f specialFile) Commit() error                  { return f.file.Close() }
 func (f specialFile) Abort()                         { _ = f.file.Close() }
 
-// temporaryFile is synced and renamed to its destination at Commit.
+// temporaryFile is removed by a signal that ends the process.
 type temporaryFile struct {
-	file            *os.File
-	destinationPath string
-	size            int64
+	*treecopy.PendingFile
+	size int64
+	// stopWatching is the result of unlinkAtSignal.
+	stopWatching func()
+}
+
+func createTemporaryFile(path string, permissions fs.FileMode) (pendingFile, error) {
+	signals := subscribeToTermination()
+	file, err := treecopy.CreatePendingFile(path, permissions)
+	if err != nil {
+		signal.Stop(signals)
+		return nil, err
+	}
+	return &temporaryFile{PendingFile: file, stopWatching: unlinkAtSignal(file, signals)}, nil
+}
+
+// listTerminationSignals omits a signal that the process was started to ignore, as by nohup(1).
+func listTerminationSignals() []os.Signal {
+	return slices.DeleteFunc([]os.Signal{unix.SIGINT, unix.SIGTERM, unix.SIGHUP}, signal.Ignored)
+}
+
+func subscribeToTermination() chan os.Signal {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, listTerminationSignals()...)
+	return signals
+}
+
+// unlinkAtSignal unlinks file and ends the process at the first of signals. It does not wait for the copy, whose source can block.
+// stop does not return if a signal has arrived.
+func unlinkAtSignal(file *treecopy.PendingFile, signals chan os.Signal) (stop func()) {
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		if received, isReceived := <-signals; isReceived {
+			signal.Reset(listTerminationSignals()...)
+			file.Unlink()
+			// A signal to the calling thread takes effect before the call returns, except in the first process of a PID namespace.
+			runtime.LockOSThread()
+			_ = unix.Tgkill(os.Getpid(), unix.Gettid(), received.(unix.Signal))
+			os.Exit(1)
+		}
+	})
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+		watcher.Wait()
+	}
 }
 
 // Write uses direct I/O for whole, aligned buffers. That avoids allocating page
@@ -103,31 +135,22 @@ func (f *temporaryFile) Write(data []byte) (int, error) {
 		flags = unix.O_DIRECT
 	}
 	// A filesystem without direct I/O refuses the flag, and the write is buffered.
-	_, _ = unix.FcntlInt(f.file.Fd(), unix.F_SETFL, flags)
-	length, err := f.file.Write(data)
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
+	length, err := f.File.Write(data)
 	f.size += int64(length)
 	return length, err
 }
 
+// Commit first lets a signal take effect that has arrived, because that can also have ended the producer of a pipe.
 func (f *temporaryFile) Commit() error {
-	if err := treecopy.PrepareOverwrite(f.destinationPath, f.file); err != nil {
-		return err
-	}
-	if err := f.file.Sync(); err != nil {
-		return err
-	}
-	if err := os.Rename(f.file.Name(), f.destinationPath); err != nil {
-		return err
-	}
-	err := atomicfile.SyncParent(f.destinationPath)
-	if errors.Is(err, fs.ErrPermission) { // Only a reader can open a directory, and a copy needs no read permission.
-		return unix.Syncfs(int(f.file.Fd()))
-	}
-	return err
+	signals := subscribeToTermination()
+	f.stopWatching()
+	f.stopWatching = unlinkAtSignal(f.PendingFile, signals)
+	return f.PendingFile.Commit()
 }
 
-// Abort also ends a committed file, whose temporary name is then absent.
 func (f *temporaryFile) Abort() {
-	_ = f.file.Close()
-	_ = os.Remove(f.file.Name())
+	f.Unlink()
+	f.stopWatching()
+	f.PendingFile.Abort()
 }

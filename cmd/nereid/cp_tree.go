@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path"
 	"strconv"
 	"strings"
@@ -56,8 +57,9 @@ func (o *treeCopyOptions) parseFlags(flags *pflag.FlagSet) error {
 }
 
 func runTreeCopy(ctx context.Context, options copyOptions, source, destination location) error {
-	ctx, stop := catchInterrupt(ctx)
+	ctx, stop := signal.NotifyContext(ctx, listTerminationSignals()...)
 	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process.
 	var cluster treecopy.Cluster
 	if source.isCluster || destination.isCluster {
 		session, credentials, err := options.connection.openSession(ctx)

@@ -26,7 +26,8 @@ func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rm PATH...",
 		Short: "Remove files or trees, without a mount",
-		Long: `Remove files, or with -r whole trees. No symbolic link below a path is followed.
+		Long: `Remove files, or with -r whole trees. No symbolic link below a path is followed,
+and no mount point is crossed.
 nereid:/PATH starts at the root of the cluster's filesystem. A local path must be
 inside a mount. It needs no credential, but is no faster than rm(1).`,
 		Example: "  nereid rm -r nereid:/scratch/run-17",
@@ -92,7 +93,7 @@ func removeMountedPath(path string, isRecursive bool) error {
 	if !isRecursive {
 		return fmt.Errorf("%s is a directory, which needs -r", path)
 	}
-	return os.RemoveAll(path)
+	return mountedpath.RemoveTree(path)
 }
 
 func removePath(ctx context.Context, cluster *client.Client, path string, isRecursive bool) error {

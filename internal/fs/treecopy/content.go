@@ -13,8 +13,9 @@ import (
 const bufferBytes = 4 << 20
 
 var (
-	errSourceChanged  = errors.New("the file changed during the copy")
-	errContentDiffers = errors.New("the destination has other bytes than the source")
+	errSourceChanged      = errors.New("the file changed during the copy")
+	errDestinationChanged = errors.New("the destination changed during the copy")
+	errContentDiffers     = errors.New("the destination has other bytes than the source")
 )
 
 // visitData passes the bytes of source that are in no hole to visit, in order.

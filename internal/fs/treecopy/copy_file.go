@@ -108,7 +108,15 @@ func (c *copier) reuseInode(ctx context.Context, t task, expected metadata) (boo
 		if c.KeepsNewer {
 			return true, nil
 		}
-		return true, editInode(ctx, t.destinationParent, t.existing, expected.applyTo)
+		return true, editInode(ctx, t.destinationParent, t.existing, func(ctx context.Context, destination writableInode) error {
+			// The listing does not describe this inode if its number has been reused.
+			if current, err := destination.getAttributes(ctx); err != nil {
+				return err
+			} else if current.LinkCount > 1 || !(&entry{Attributes: current}).isCopyOf(t.source) {
+				return errDestinationChanged
+			}
+			return expected.applyTo(ctx, destination)
+		})
 	}
 	// The other names may be outside the destination, or belong to another source file, so their metadata must not change.
 	if !c.KeepsNewer {
@@ -124,8 +132,7 @@ func (c *copier) reuseInode(ctx context.Context, t task, expected metadata) (boo
 // isReusable reports whether the existing entry lacks at most some metadata.
 func (c *copier) isReusable(ctx context.Context, t task, expected metadata) (bool, error) {
 	existing := t.existing
-	if existing == nil || existing.Mode&syscall.S_IFMT != expected.Mode&syscall.S_IFMT || existing.Device != expected.Device ||
-		existing.Size != expected.Size || !existing.ModifyTime.Equal(expected.ModifyTime) || existing.LinkCount > expected.LinkCount {
+	if existing == nil || !existing.isCopyOf(t.source) || existing.LinkCount > expected.LinkCount {
 		return false, nil
 	}
 	if existing.IsSymlink() {

@@ -2,6 +2,7 @@ package treecopy
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
@@ -17,6 +18,22 @@ type entry struct {
 type fileID struct{ filesystemID, inode uint64 }
 
 func (e *entry) getFileID() fileID { return fileID{e.filesystemID, e.Inode} }
+
+func (e *entry) getType() uint32 { return e.Mode & syscall.S_IFMT }
+
+// isSameInode also tells apart two inodes that have had one number in turn, if their filesystem has birth times.
+// A birth time alone does not decide, because overlayfs changes it at the first change of an inode.
+func (e *entry) isSameInode(other *entry) bool {
+	if e.getFileID() != other.getFileID() || e.getType() != other.getType() {
+		return false
+	}
+	return e.IsDirectory() || e.BirthTime.Equal(other.BirthTime) || e.BirthTime.IsZero() || other.BirthTime.IsZero() || e.isCopyOf(other)
+}
+
+// isCopyOf reports whether e can be an earlier copy of source. Any user can give an own file the other attributes, but not the owner.
+func (e *entry) isCopyOf(source *entry) bool {
+	return e.getType() == source.getType() && e.UserID == source.UserID && e.Device == source.Device && e.Size == source.Size && e.ModifyTime.Equal(source.ModifyTime)
+}
 
 // directory is an open directory. Its methods take its own entries, and follow no symbolic link.
 type directory interface {

@@ -1,15 +1,12 @@
 package treecopy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,18 +17,9 @@ import (
 
 // OpenLocal returns the location of path, which need not exist. It follows a symbolic link. shardIndex is the field of the same name in Options.
 func OpenLocal(path string, shardIndex int) (Location, error) {
-	if resolvedPath, err := filepath.EvalSymlinks(path); err == nil {
-		path = resolvedPath
-	} else if _, entryErr := os.Lstat(path); !errors.Is(entryErr, unix.ENOENT) {
-		return Location{}, err
-	}
-	parentPath, name := filepath.Split(strings.TrimRight(path, "/"))
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		parentPath, name = path, "."
-	}
-	parent, err := openDescriptor(cmp.Or(parentPath, "."), unix.O_DIRECTORY)
+	parent, name, err := resolveLocalPath(path)
 	if err != nil {
-		return Location{}, fmt.Errorf("open directory %q: %w", parentPath, err)
+		return Location{}, err
 	}
 	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1), renameInDirectory: descriptor.renameChild}
 	return Location{parent: localDirectory{parent, tree}, name: name}, nil
@@ -52,7 +40,7 @@ func openExpected(path string, expected *entry) (descriptor, error) {
 		return opened, err
 	}
 	actual, err := opened.findEntry(context.Background(), "")
-	if err == nil && (actual.getFileID() != expected.getFileID() || actual.Mode&unix.S_IFMT != expected.Mode&unix.S_IFMT) {
+	if err == nil && !actual.isSameInode(expected) {
 		err = errSourceChanged
 	}
 	if err != nil {

@@ -21,11 +21,7 @@ func (i localInode) getAttributes(ctx context.Context) (*fs.Attributes, error) {
 	return found.Attributes, nil
 }
 
-func (i localInode) readSymlink(context.Context) (string, error) {
-	target := make([]byte, unix.PathMax)
-	length, err := unix.Readlinkat(int(i.descriptor), "", target)
-	return string(target[:max(length, 0)]), err
-}
+func (i localInode) readSymlink(context.Context) (string, error) { return i.readLink("") }
 
 func (i localInode) listXattrs(context.Context) ([]string, error) {
 	encodedNames, err := readSizedValue(func(destination []byte) (int, error) { return unix.Listxattr(i.getPath(), destination) })

@@ -5,48 +5,156 @@ package treecopy
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/base/atomicfile"
+	"github.com/nereidfs/nereid/internal/fs/acl"
 )
 
 // contentXattrs are valid only for the bytes of their file.
 var contentXattrs = xattrFilter{"security.capability", "security.ima", "security.evm"}
 
-// CheckOverwrite fails unless the caller may write the local file at path, and may give another file its owner.
-func CheckOverwrite(path string) error {
-	var existing unix.Stat_t
-	err := unix.Faccessat(unix.AT_FDCWD, path, unix.W_OK, 0) // Before Linux 5.8, AT_EACCESS is emulated without ACLs.
-	if err == nil {
-		err = unix.Stat(path, &existing)
+// PendingFile is a local file under a temporary name, which takes the name of its destination at Commit.
+//
+// Other users may change the directory meanwhile. The destination is therefore resolved once, and only the file that was there then supplies metadata.
+type PendingFile struct {
+	*os.File
+	parent              descriptor
+	name, temporaryName string
+	// existing is nil if the destination was absent.
+	existing *localInode
+}
+
+// CreatePendingFile follows a symbolic link at path. permissions apply if no file is there. The caller must call Abort, also after Commit.
+func CreatePendingFile(path string, permissions fs.FileMode) (*PendingFile, error) {
+	parent, name, err := resolveLocalPath(path)
+	if err != nil {
+		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
-	if userID := os.Geteuid(); err == nil && userID != 0 && userID != int(existing.Uid) {
-		err = fmt.Errorf("an atomic replacement cannot keep its owner %d, so remove it first: %w", existing.Uid, unix.EPERM)
+	// The temporary name does not contain name, which may already have the maximum length.
+	f := &PendingFile{parent: parent, name: name, temporaryName: ".nereid-cp-" + rand.Text()}
+	if err := f.openFiles(path, permissions); err != nil {
+		f.Abort()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *PendingFile) openFiles(path string, permissions fs.FileMode) error {
+	existing, err := openDescriptor(f.parent.getChildPath(f.name), unix.O_NOFOLLOW)
+	if err == nil {
+		f.existing, permissions = &localInode{existing}, privateFileMode
+		err = checkOverwrite(existing)
+	}
+	if err != nil && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("overwrite %s: %w", path, err)
+	}
+	number, err := unix.Open(f.parent.getChildPath(f.temporaryName), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, uint32(permissions))
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	f.File = os.NewFile(uintptr(number), path)
+	return nil
+}
+
+// checkOverwrite fails unless existing is a regular file that the caller may write, and whose owner and mode another file may get.
+func checkOverwrite(existing descriptor) error {
+	found, err := existing.findEntry(context.Background(), "")
+	if err != nil {
+		return err
+	} else if !found.IsRegular() {
+		return errDestinationChanged
+	}
+	// Before Linux 5.8, AT_EACCESS is emulated without ACLs.
+	if err := unix.Faccessat(unix.AT_FDCWD, existing.getPath(), unix.W_OK, 0); err != nil {
+		return err
+	}
+	switch userID := os.Geteuid(); {
+	case userID != 0 && userID != int(found.UserID):
+		return fmt.Errorf("an atomic replacement cannot keep its owner %d, so remove it first: %w", found.UserID, unix.EPERM)
+	case userID == 0 && found.LinkCount > 1 && found.Mode&(unix.S_ISUID|unix.S_ISGID) != 0: // Any user may have made this link.
+		return fmt.Errorf("it has %d names, and a replacement of one must not get the set-ID mode %#o, so remove it first: %w", found.LinkCount, found.Mode&^unix.S_IFMT, unix.EPERM)
+	default:
+		return nil
+	}
+}
+
+// Commit gives the file the owner, the mode and the extended attributes of the existing destination, and replaces that durably.
+func (f *PendingFile) Commit() error {
+	written := localInode{descriptor(f.Fd())}
+	if f.existing != nil {
+		if err := checkOverwrite(f.existing.descriptor); err != nil {
+			return fmt.Errorf("overwrite %s: %w", f.Name(), err)
+		}
+		if err := inheritMetadata(context.Background(), *f.existing, written); err != nil {
+			return fmt.Errorf("keep the metadata of %s: %w", f.Name(), err)
+		}
+	}
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	err := f.checkCurrentEntry(written)
+	if err == nil {
+		err = f.parent.renameChild(f.temporaryName, f.name, 0)
 	}
 	if err != nil {
-		return fmt.Errorf("overwrite %s: %w", path, err)
+		return fmt.Errorf("replace %s: %w", f.Name(), err)
+	}
+	err = atomicfile.SyncParent(f.parent.getChildPath(f.name))
+	if errors.Is(err, fs.ErrPermission) { // Only a reader can open a directory, and a copy needs no read permission.
+		return unix.Syncfs(int(f.Fd()))
+	}
+	return err
+}
+
+// checkCurrentEntry accepts another inode than f.existing only if it has the permissions of written, as the result of a concurrent copy has.
+func (f *PendingFile) checkCurrentEntry(written localInode) error {
+	ctx := context.Background()
+	current, err := f.parent.findEntry(ctx, f.name)
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if f.existing != nil {
+		if existing, err := f.existing.findEntry(ctx, ""); err != nil || existing.getFileID() == current.getFileID() {
+			return err
+		}
+	}
+	expected, err := written.findEntry(ctx, "")
+	if err != nil {
+		return err
+	}
+	// An error leaves a list empty, as it is without an ACL.
+	expectedACL, _ := written.getXattr(ctx, acl.AccessName)
+	currentACL, _ := readSizedValue(func(destination []byte) (int, error) {
+		return unix.Lgetxattr(f.parent.getChildPath(f.name), acl.AccessName, destination)
+	})
+	if current.Mode != expected.Mode || current.UserID != expected.UserID || current.GroupID != expected.GroupID || string(currentACL) != string(expectedACL) {
+		return fmt.Errorf("%w, and has another type, owner, mode or ACL than its replacement", errDestinationChanged)
 	}
 	return nil
 }
 
-// PrepareOverwrite gives the complete file replacement the owner, the mode and the extended attributes of the local file at path, if the file exists.
-func PrepareOverwrite(path string, replacement *os.File) error {
-	existing, err := openDescriptor(path, 0)
-	if errors.Is(err, unix.ENOENT) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("open %s: %w", path, err)
+// Unlink removes the temporary name, after which Commit fails. It may run concurrently with every method but Abort.
+func (f *PendingFile) Unlink() { _ = unix.Unlink(f.parent.getChildPath(f.temporaryName)) }
+
+// Abort also ends a committed file, whose temporary name is then absent.
+func (f *PendingFile) Abort() {
+	if f.File != nil {
+		_ = f.Close()
+		f.Unlink()
 	}
-	defer existing.close()
-	if err := CheckOverwrite(path); err != nil {
-		return err
+	if f.existing != nil {
+		f.existing.close()
 	}
-	if err := inheritMetadata(context.Background(), localInode{existing}, localInode{descriptor(replacement.Fd())}); err != nil {
-		return fmt.Errorf("keep the metadata of %s: %w", path, err)
-	}
-	return nil
+	f.parent.close()
 }
 
 func inheritMetadata(ctx context.Context, existing, replacement localInode) error {

@@ -21,11 +21,10 @@ func (d localDirectory) createEntry(ctx context.Context, target targetName, expe
 		}
 		output := os.NewFile(uintptr(number), target.name)
 		defer output.Close()
-		// Whoever can write the directory could have replaced a special file before it was opened.
 		if created, err = number.findEntry(ctx, ""); err != nil {
 			return err
-		} else if created.Mode&unix.S_IFMT != expected.Mode&unix.S_IFMT || created.LinkCount != 1 {
-			return errSourceChanged
+		} else if !expected.IsRegular() && !isCreatedSpecialFile(created, expected) {
+			return errDestinationChanged
 		}
 		if created.name = target.name; !expected.IsRegular() {
 			return expected.applyTo(ctx, localInode{number})
@@ -39,6 +38,12 @@ func (d localDirectory) createEntry(ctx context.Context, target targetName, expe
 		return errors.Join(output.Truncate(expected.Size), expected.applyTo(ctx, localInode{number}), output.Sync())
 	})
 	return created, err
+}
+
+// isCreatedSpecialFile checks opened, which whoever can write the directory could have put in place of the created inode.
+func isCreatedSpecialFile(opened *entry, expected metadata) bool {
+	hasExpectedOwner := opened.UserID == uint32(os.Geteuid()) || opened.UserID == expected.UserID
+	return hasExpectedOwner && opened.getType() == expected.Mode&unix.S_IFMT && opened.LinkCount == 1
 }
 
 // createLocalInode returns a descriptor, which for a regular file is open for writing.

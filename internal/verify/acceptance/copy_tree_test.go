@@ -32,16 +32,11 @@ func (c *cluster) copyInShards(source, destination string) {
 func TestRecursiveCopy(t *testing.T) {
 	t.Parallel()
 	started := startCluster(t, 3, 1)
-	for name, runCase := range map[string]func(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string){
+	runSubtests(t, started, map[string]func(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string){
 		"migration": checkMigration, "destinations": checkTreeDestinations, "overwrites": checkOverwrites, "refusals": checkCopyRefusals,
 		"fragmented": checkFragmentedCopy, "unprivileged": checkUnprivilegedCopy, "removal": checkRemoval, "read-only": checkChangesOfASnapshot,
 		"update": checkUpdateKeepsPermissions, "links": checkSplitLinks, "index": checkSnapshotDirectoryRefusal, "shards": checkShardsOfReadOnlyDirectories,
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := &cluster{t: t, directory: started.directory, driver: started.driver}
-			runCase(t, c, filepath.Join(t.TempDir(), "tree"), "nereid:/"+name, c.getMountPath(0, name))
-		})
-	}
+	})
 	started.runClient("fsck")
 }
 
@@ -53,9 +48,12 @@ func checkMigration(t *testing.T, c *cluster, localPath, clusterPath, mountedPat
 	assert.Regexp(t, `^0 copied, \d+ skipped, 0 failed, 0 B`, c.runClient("cp", "-r", localPath, clusterPath))
 
 	writeFile(t, localPath+"/added", []byte("added"))
-	require.NoError(t, os.Chown(localPath+"/large", 7, 7))
+	require.NoError(t, os.Chown(localPath+"/large", -1, 7))
 	require.NoError(t, unix.Setxattr(localPath+"/large", "user.added", []byte("value"), 0))
 	assert.Regexp(t, `^1 copied, \d+ skipped, 0 failed, 5 B`, c.runClient("cp", "-r", "--verify", localPath, clusterPath))
+	requireTree(t, describeWholeTree(t, localPath), mountedPath)
+	require.NoError(t, os.Chown(localPath+"/large", 7, 7))
+	assert.Regexp(t, `^1 copied, \d+ skipped, 0 failed, 9.0 MiB`, c.runClient("cp", "-r", localPath, clusterPath))
 	expected := describeWholeTree(t, localPath)
 	requireTree(t, expected, mountedPath)
 
