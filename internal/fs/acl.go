@@ -97,7 +97,7 @@ func (f *FileSystem) setACL(ctx context.Context, credentials Credentials, inode 
 	if err := f.checkACLsEnabled(ctx); err != nil {
 		return err
 	}
-	_, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+	_, err := f.runFencedTransaction(ctx, credentials, inode, func(a *attempt) error {
 		oldAccess, err := a.getAccess(inode)
 		if err != nil {
 			return err

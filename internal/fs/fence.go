@@ -4,10 +4,12 @@ package fs
 // has its pin. This file decides which locks a change is made under.
 
 import (
+	"context"
 	"slices"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/locktable"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // findFenceSession returns the session of the selected holders, or 0. An ended session takes precedence.
@@ -57,10 +59,36 @@ func (file *File) FenceByProcess(getProcessID func() uint32) *File {
 	if !file.HasLocks() {
 		return file
 	}
-	processID := getProcessID()
+	return file.fenceByProcessIDs([]uint32{getProcessID()})
+}
+
+func (file *File) fenceByProcessIDs(processIDs []uint32) *File {
 	return file.fenceByHolders(func(holder lockHolder) bool {
-		return holder.file == file || !holder.isReleased && !holder.owner.IsFlock &&
-			slices.ContainsFunc(holder.locks, func(lock locktable.Lock) bool { return processID == 0 || lock.ProcessID == processID })
+		return holder.file == file || !holder.isReleased && !holder.owner.IsFlock && slices.ContainsFunc(holder.locks, func(lock locktable.Lock) bool {
+			return slices.Contains(processIDs, 0) || slices.Contains(processIDs, lock.ProcessID)
+		})
+	})
+}
+
+// runFencedTransaction is runTransaction for a change of inode through no File, under the locks of the process of credentials.
+func (f *FileSystem) runFencedTransaction(ctx context.Context, credentials Credentials, inode uint64, plan func(*attempt) error) (*wire.Outcome, error) {
+	if credentials.GetProcessID == nil || !f.openTable.isOpen(inode) {
+		return f.runTransaction(ctx, inode, plan)
+	}
+	// Its handle keeps the pin if the holder closes the inode meanwhile.
+	file := f.newFile(inode, syscall.O_WRONLY)
+	defer f.openTable.removeHandle(file.open)
+	file.SetOpener(credentials.GetProcessID)
+	fenced, err := file.FenceByProcess(credentials.GetProcessID).fenceByOpener(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sessionID := fenced.getLockSession()
+	return f.runTransaction(ctx, inode, func(a *attempt) error {
+		if err := plan(a); err != nil || sessionID == 0 {
+			return err
+		}
+		return a.checkPinned(inode, sessionID)
 	})
 }
 
@@ -82,12 +110,14 @@ func (h lockHolder) isOfRecordOwner(ownerID uint64) bool {
 }
 
 // forgetLostLocks follows a close by ownerID, which then expects no record lock. Its files stay fenced.
+// A release that is still scheduled has failed, perhaps because of an expiry that the client has not noticed yet.
 func (file *File) forgetLostLocks(ownerID uint64) {
-	t, currentID := file.fileSystem.openTable, file.fileSystem.session.id.Load()
+	t := file.fileSystem.openTable
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	currentID := file.fileSystem.session.id.Load()
 	for index, holder := range file.open.holders {
-		if holder.isOfRecordOwner(ownerID) && holder.owner.SessionID != currentID {
+		if holder.isOfRecordOwner(ownerID) && (holder.owner.SessionID != currentID || slices.Contains(file.open.scheduledReleases, lockRelease{owner: holder.owner})) {
 			file.open.holders[index].isReleased = true
 		}
 	}

@@ -61,3 +61,29 @@ func TestLostLockOfReadOnlyFileFencesNoWriteback(t *testing.T) {
 		assert.NoError(t, client.openFile("file").WriteChanges(ctx, superuser, []byte("new"), []byte("old"), 0))
 	})
 }
+
+func TestLostLockFencesNoChangeOfAnotherProcess(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const holderID, otherID = 100, 101
+		client, ctx := cluster.openClient(), t.Context()
+		client.writeFile("file", []byte("old"))
+		locked, lock := client.openFile("file"), makeRecordLock(fs.LockWrite, 1, 0, 99)
+		lock.ProcessID = holderID
+		require.NoError(t, locked.SetLock(ctx, lock, false))
+		cluster.Network.Isolate(client.process.Name)
+		cluster.WaitUntil("the session is removed", func() bool { return cluster.countSessionKeys() == 0 })
+		cluster.Heal()
+
+		for processID, expected := range map[uint32]error{holderID: fs.ErrSessionExpired, 0: fs.ErrSessionExpired, otherID: nil} {
+			credentials := fs.Credentials{GetProcessID: func() uint32 { return processID }}
+			_, err := client.SetAttributes(ctx, credentials, locked.GetInode(), fs.AttributeChanges{Size: new(int64(1))})
+			assert.ErrorIs(t, err, expected, "truncation by process %d", processID)
+			transaction, err := client.openFile("file").Begin(ctx, superuser)
+			require.NoError(t, err)
+			require.NoError(t, transaction.Extend(2))
+			transaction.FenceByProcess(processID)
+			transaction.FenceByProcess(otherID)
+			assert.ErrorIs(t, transaction.Commit(ctx), expected, "transaction of process %d", processID)
+		}
+	})
+}

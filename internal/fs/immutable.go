@@ -64,7 +64,7 @@ func (a *attempt) putsAccess(inode uint64) bool {
 
 // SetImmutable sets or clears the flag that makes every other change of a regular file or a directory fail with EPERM.
 func (f *FileSystem) SetImmutable(ctx context.Context, credentials Credentials, inode uint64, isImmutable bool) error {
-	_, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+	_, err := f.runFencedTransaction(ctx, credentials, inode, func(a *attempt) error {
 		access, err := a.getAccess(inode)
 		if err != nil {
 			return err

@@ -121,6 +121,13 @@ func (t *openTable) addHandle(inode uint64) *openInode {
 	return open
 }
 
+func (t *openTable) isOpen(inode uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open := t.inodes[inode]
+	return open != nil && open.handleCount > 0
+}
+
 func (t *openTable) removeHandle(open *openInode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -27,6 +27,9 @@ type Credentials struct {
 	HasCapability func(capability int, scope CapabilityScope) bool
 	// ConfirmCheck may be nil. It precedes each check of a change whose result can depend on the two functions above, and can fail the call.
 	ConfirmCheck func(CheckedState) error
+	// GetProcessID may be nil. It returns the caller's Lock.ProcessID, or 0 for any process. A change of
+	// the size or the attributes of an inode then fails if that process has lost a record lock that fences the inode.
+	GetProcessID func() uint32
 }
 
 // CheckedState is what a permission check uses of an inode. Of Mode, that is only ModeMask.

@@ -45,9 +45,10 @@ func (f *FileSystem) SetAttributes(ctx context.Context, credentials Credentials,
 		if err != nil {
 			return nil, err
 		}
+		credentials.GetProcessID = nil // File has the fence.
 	}
 	var access accessRecord
-	outcome, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+	outcome, err := f.runFencedTransaction(ctx, credentials, inode, func(a *attempt) error {
 		oldAccess, err := a.getAccess(inode)
 		if err != nil {
 			return err

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -37,6 +39,9 @@ type Transaction struct {
 	// isRetained reports that the orphan record of file has a retention.
 	isRetained atomic.Bool
 	usage      stagedUsage
+	// processIDs holds the arguments of FenceByProcess. processMutex guards it.
+	processIDs   []uint32
+	processMutex sync.Mutex
 }
 
 type destination struct {
@@ -118,13 +123,31 @@ func (t *Transaction) Truncate(ctx context.Context, size int64) error {
 	return t.content.Truncate(ctx, size)
 }
 
+// FenceByProcess makes Commit fail if the process with the Lock.ProcessID processID, or with 0 any
+// process, has by then lost the record locks that it has set on the inode through another File.
+func (t *Transaction) FenceByProcess(processID uint32) {
+	t.processMutex.Lock()
+	defer t.processMutex.Unlock()
+	if !slices.Contains(t.processIDs, processID) {
+		t.processIDs = append(t.processIDs, processID)
+	}
+}
+
+// buildFencedFile returns the File through which the transaction commits. It must not be closed.
+func (t *Transaction) buildFencedFile(ctx context.Context) (*File, error) {
+	t.processMutex.Lock()
+	file := t.file.fenceByProcessIDs(t.processIDs)
+	t.processMutex.Unlock()
+	return file.fenceByOpener(ctx)
+}
+
 // Commit applies the transaction, and ends it whatever the result.
 func (t *Transaction) Commit(ctx context.Context) error {
 	defer t.Abort()
 	if err := t.file.checkOpen(); err != nil {
 		return err
 	}
-	fencedFile, err := t.file.fenceByOpener(ctx)
+	fencedFile, err := t.buildFencedFile(ctx)
 	if err != nil {
 		return err
 	}

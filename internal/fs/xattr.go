@@ -216,7 +216,7 @@ func (f *FileSystem) changeXattr(ctx context.Context, credentials Credentials, i
 		return err
 	}
 	key := makeStoreKey(inode, schema.XattrKey(name))
-	_, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+	_, err := f.runFencedTransaction(ctx, credentials, inode, func(a *attempt) error {
 		if err := a.loadValues(makeAccessKey(inode), key); err != nil {
 			return err
 		}

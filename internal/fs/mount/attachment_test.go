@@ -156,8 +156,10 @@ func TestReadersShareLocksAcrossMounts(t *testing.T) {
 	})
 }
 
+type sessionEndFunction func(ctx context.Context, store *kvclient.Client, sessionID uint64) error
+
 // endLockSession ends the session that has the first lock of inode, as a long outage would.
-func endLockSession(ctx context.Context, store *kvclient.Client, inode uint64) error {
+func endLockSession(ctx context.Context, store *kvclient.Client, inode uint64, endSession sessionEndFunction) error {
 	value, err := store.Get(ctx, inode, schema.LockTableKey())
 	if err != nil {
 		return err
@@ -166,18 +168,29 @@ func endLockSession(ctx context.Context, store *kvclient.Client, inode uint64) e
 	if err != nil {
 		return err
 	}
-	sessionID := table[0].Owner.SessionID
-	return getError(store.CommitIdempotent(ctx, kvclient.Delete(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID))))
+	return endSession(ctx, store, table[0].Owner.SessionID)
 }
 
-// newSessionFault returns a fault that waits for the file /attached, and ends the session of its first lock.
+// newSessionFault returns a fault that waits for the file /attached, and ends the session of its first lock. Its pins stay.
 func newSessionFault(t *testing.T) faultFunction {
+	return newSessionFaultWith(t, func(ctx context.Context, store *kvclient.Client, sessionID uint64) error {
+		return getError(store.CommitIdempotent(ctx, kvclient.Delete(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID))))
+	})
+}
+
+// removeSession also releases the pins and the locks of sessionID.
+func removeSession(ctx context.Context, store *kvclient.Client, sessionID uint64) error {
+	sessions := fs.NewSessionTable(store)
+	return errors.Join(sessions.EndSession(ctx, sessionID, kvclient.Exists()), sessions.RemoveEndedSession(ctx, sessionID))
+}
+
+func newSessionFaultWith(t *testing.T, endSession sessionEndFunction) faultFunction {
 	return func(ctx context.Context, cluster *testcluster.Cluster, _ []string) {
 		client := cluster.StartClient()
 		fileSystem := openFileSystemOn(t, client)
 		for clock.Sleep(ctx, 10*time.Millisecond) {
 			if file, _, err := fileSystem.OpenPath(ctx, fs.Credentials{}, "/attached", unix.O_RDONLY, 0); err == nil {
-				assert.NoError(t, endLockSession(t.Context(), client.KV, file.GetInode()))
+				assert.NoError(t, endLockSession(t.Context(), client.KV, file.GetInode(), endSession))
 				return
 			}
 		}
@@ -219,6 +232,7 @@ func TestLostLockOfSharedMemoryFailsWritesToTheDatabase(t *testing.T) {
 		require.NoError(t, unix.Link(mounts[0]+"/lock", mounts[0]+"/attached"))
 		waitUntil(t, "a write fails", func() bool { return errors.Is(getError(unix.Pwrite(database, []byte("old"), 0)), unix.EIO) })
 		require.ErrorIs(t, unix.Ftruncate(database, 0), unix.EIO)
+		require.ErrorIs(t, unix.Truncate(mounts[0]+"/data", 0), unix.EIO)
 		requireContent(t, mounts[1]+"/data", []byte("old"))
 		writeAt(t, output, []byte("error"), 0)
 	})

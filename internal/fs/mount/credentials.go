@@ -43,8 +43,10 @@ func getUncheckedCredentials(header *fuse.InHeader) fs.Credentials {
 }
 
 func (c *requestCaller) getCredentials() fs.Credentials {
-	return fs.Credentials{UserID: c.Uid, GroupID: c.Gid, ListGroups: c.listGroups, HasCapability: c.hasCapability}
+	return fs.Credentials{UserID: c.Uid, GroupID: c.Gid, ListGroups: c.listGroups, HasCapability: c.hasCapability, GetProcessID: c.findProcessID}
 }
+
+func (c *requestCaller) findProcessID() uint32 { return caller.FindProcessID(c.Pid) }
 
 func (c *requestCaller) isInspectable() bool {
 	if !c.isRead {

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
@@ -58,7 +59,7 @@ func (s *server) commitTransaction(ctx context.Context, header *fuse.InHeader, h
 		return err
 	}
 	var change fs.PendingChange
-	if err := handle.transfers.CommitTransaction(change.Defer(ctx), expectedBytes); err != nil {
+	if err := handle.transfers.CommitTransaction(change.Defer(ctx), caller.FindProcessID(header.Pid), expectedBytes); err != nil {
 		return err
 	}
 	if err := s.fileSystem.WaitForCaches(ctx, &change); err != nil {
@@ -68,7 +69,7 @@ func (s *server) commitTransaction(ctx context.Context, header *fuse.InHeader, h
 }
 
 func allocateSpace(ctx context.Context, input *fuse.FallocateIn, handle *fileHandle) error {
-	if isStaged, err := handle.transfers.StageAllocation(input.Mode, int64(input.Offset+input.Length)); isStaged {
+	if isStaged, err := handle.transfers.StageAllocation(caller.FindProcessID(input.Pid), input.Mode, int64(input.Offset+input.Length)); isStaged {
 		return err
 	}
 	return handle.fenceByProcess(input.Pid).Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length))

@@ -89,10 +89,11 @@ func (f *File) BeginTransaction(ctx context.Context, credentials fs.Credentials)
 	return err
 }
 
-// CommitTransaction commits the open transaction. Unless expectedBytes is nil, it aborts instead if the
+// CommitTransaction commits the open transaction under the locks of processID. Unless expectedBytes is nil, it aborts instead if the
 // lengths of the staged writes have another sum, because the kernel refuses some writes without a request.
-func (f *File) CommitTransaction(ctx context.Context, expectedBytes *uint64) error {
+func (f *File) CommitTransaction(ctx context.Context, processID uint32, expectedBytes *uint64) error {
 	return f.transaction.endCurrent(func(transaction *openTransaction) error {
+		transaction.FenceByProcess(processID)
 		if writtenBytes := transaction.writtenBytes.Load(); expectedBytes != nil && *expectedBytes != writtenBytes {
 			// An earlier failure of the transaction takes precedence.
 			transaction.Fail(fmt.Errorf("the transaction has %d written bytes, not the expected %d: %w", writtenBytes, *expectedBytes, syscall.ECANCELED))
@@ -147,13 +148,14 @@ func (f *File) stageTruncation(ctx context.Context, fileSystem *fs.FileSystem, s
 	return attributes, true, err
 }
 
-// StageAllocation stages an fallocate up to endOffset if a transaction is open. After EOPNOTSUPP, posix_fallocate of
+// StageAllocation stages an fallocate of processID up to endOffset if a transaction is open. After EOPNOTSUPP, posix_fallocate of
 // the C library would write a zero to each block in which it reads one, and its reads do not see the staged bytes.
-func (f *File) StageAllocation(mode uint32, endOffset int64) (isStaged bool, _ error) {
+func (f *File) StageAllocation(processID, mode uint32, endOffset int64) (isStaged bool, _ error) {
 	return f.transaction.stageChange(func(transaction *openTransaction) error {
 		if mode != 0 {
 			return syscall.EOPNOTSUPP
 		}
+		transaction.FenceByProcess(processID)
 		return transaction.Extend(endOffset)
 	})
 }
