@@ -33,6 +33,8 @@ type snapshotWorkload struct {
 	// snapshots holds the names whose deletion has not begun.
 	snapshots  []*observedSnapshot
 	isCreating bool
+	// schedule is nil unless the cluster also creates snapshots by itself.
+	schedule *scheduleObserver
 }
 
 type observedSnapshot struct {
@@ -49,6 +51,9 @@ func newSnapshotWorkload(s *simulation, creator *client) *snapshotWorkload {
 	for index := range 3 {
 		w.directories = append(w.directories, s.createInode(creator, fmt.Sprint("published", index), superuser, true))
 	}
+	if drawBool(scheduleProbability) {
+		w.schedule = startSchedule(s, creator)
+	}
 	return w
 }
 
@@ -61,6 +66,8 @@ func (w *snapshotWorkload) runStep(c *client) {
 		err = w.createSnapshot(c)
 	case choice == 2 && len(w.snapshots) > 0:
 		err = w.verifySnapshot(c, drawElement(w.snapshots...))
+	case choice == 3 && w.schedule != nil:
+		err = w.schedule.checkCatalog(c)
 	default:
 		w.checkError(c, "publish a file", w.publishAndUnlink(c))
 	}
@@ -251,6 +258,10 @@ func (s *simulation) checkSnapshots() {
 	}
 	c := s.clients[0]
 	s.retryUntilSuccess("liveness", livenessTimeout, func() error { return w.createSnapshot(c) })
+	if w.schedule != nil {
+		w.schedule.checkShortage(c)
+		w.schedule.stopSchedule(c)
+	}
 	s.checkFilesystem()
 	for len(w.snapshots) > 1 && !s.t.Failed() {
 		newest := w.snapshots[len(w.snapshots)-1]
