@@ -8,6 +8,6 @@ Found by an independent test of the operator's procedures.
 
 **Fix.** At its first start, a copy saves which nodes its own membership file records as replaced. It does not wait for such a node while another answers at that address. A disk that was replaced later may have been the only witness of a lost write, so what gossip adds does not count.
 
-**Limit.** A replacement that has also changed its address is not recognized. That needs `--trust-copied-directory`.
+**Limit.** A replacement that had another address already in the copy is not recognized. That needs `--trust-copied-directory`.
 
 **Test.** `TestCopyWaitsOnlyForADiskThatWasReplacedAfterIt` in `internal/cluster/node`.

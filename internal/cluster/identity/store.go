@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/randomid"
@@ -136,6 +137,9 @@ func markUnverified(record *wire.NodeIdentity, evidence string, nodes []*wire.No
 	for _, nodeRecord := range nodes {
 		if nodeRecord.IsReplaced && !record.IsUnverified {
 			record.ReplacedNodeIds = append(record.ReplacedNodeIds, nodeRecord.NodeId)
+			record.Successors = append(record.Successors, slices.DeleteFunc(slices.Clone(nodes), func(other *wire.NodeRecord) bool {
+				return other.IsReplaced || other.Address != nodeRecord.Address
+			})...)
 		}
 	}
 	record.IsUnverified, record.Suspicion = true, evidence
@@ -145,7 +149,7 @@ func markUnverified(record *wire.NodeIdentity, evidence string, nodes []*wire.No
 func (s *Store) Confirm() error {
 	return s.applyEvent(EventConfirmation, func() error {
 		return s.UpdateRecord(func(record *wire.NodeIdentity) {
-			record.IsUnverified, record.Suspicion, record.ReplacedNodeIds = false, "", nil
+			record.IsUnverified, record.Suspicion, record.ReplacedNodeIds, record.Successors = false, "", nil, nil
 			if record.Restore != nil {
 				record.Restore.IsPending = false
 			}

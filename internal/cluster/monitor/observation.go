@@ -85,6 +85,8 @@ type NodeStatus struct {
 	// These are 0 unless the engine is on a separate device.
 	EngineCapacityBytes  uint64 `json:"engine_capacity_bytes"`
 	EngineAvailableBytes uint64 `json:"engine_available_bytes"`
+	// MarkerFailure is the field of the same name in wire.NodeRecord.
+	MarkerFailure string `json:"marker_failure,omitempty"`
 	Load
 
 	// HasAnswered is false if the node sent no wire.NodeHealthResponse. The remaining fields are then zero.
@@ -285,6 +287,7 @@ func buildNodeStatus(node gossip.Node, health *wire.NodeHealthResponse) *NodeSta
 		AvailableBytes:         record.AvailableBytes,
 		EngineCapacityBytes:    record.EngineCapacityBytes,
 		EngineAvailableBytes:   record.EngineAvailableBytes,
+		MarkerFailure:          record.MarkerFailure,
 		Load:                   load,
 		HasDamagedChunks:       health.GetHasDamagedChunks(),
 		HasAnswered:            health != nil,

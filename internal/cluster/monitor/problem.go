@@ -66,7 +66,9 @@ var nodeChecks = []nodeCheck{
 	{
 		"node_silent", SeverityError, "live but not answering this machine",
 		"Repeat the command, because a failure takes a few seconds to spread. If this persists, check the network from here to the node.",
-		func(m NodeStatus) bool { return m.IsLive() && !m.HasAnswered && !m.IsOverloaded() },
+		func(m NodeStatus) bool {
+			return m.IsLive() && !m.HasAnswered && !m.IsOverloaded() && m.MarkerFailure == ""
+		},
 	},
 	{
 		"replicas_stopped", SeverityError, "with replicas that do not vote",
@@ -118,7 +120,9 @@ var nodeChecks = []nodeCheck{
 		"disk_slow", SeverityError, "with a slow disk",
 		"Its syncs are far slower than those of its peers, so it leads no range. Check the disk, or run 'nereid node decommission ADDRESS'.",
 		// Syncs also wait for a saturated processor. A saturated disk is no excuse, because a faulty one saturates first.
-		func(m NodeStatus) bool { return m.IsDiskSlow && m.SaturatedResource != "processor" },
+		func(m NodeStatus) bool {
+			return m.IsDiskSlow && m.SaturatedResource != "processor" && m.MarkerFailure == ""
+		},
 	},
 	{
 		"clock_skewed", SeverityError, "with a skewed clock",
@@ -203,6 +207,7 @@ func (c nodeCheck) buildProblems(status *Status, addresses []string) []Problem {
 func findProblems(status *Status) []Problem {
 	problems := append(findUnavailableRanges(status), findFailedDomains(status)...)
 	problems = append(problems, findFencedStores(status)...)
+	problems = append(problems, findMarkerFailures(status)...)
 	problems = append(problems, findOverloadedNodes(status)...)
 	for _, check := range nodeChecks {
 		isAffected := func(m NodeStatus) bool { return check.isAffected(m) && !status.isFenced(m.ID) }
@@ -218,6 +223,20 @@ func findProblems(status *Status) []Problem {
 	slices.SortStableFunc(problems, func(a, b Problem) int {
 		return slices.Index(severityOrder, a.Severity) - slices.Index(severityOrder, b.Severity)
 	})
+	return problems
+}
+
+func findMarkerFailures(status *Status) []Problem {
+	hasFailure := func(m NodeStatus) bool { return m.MarkerFailure != "" }
+	index := slices.IndexFunc(status.Nodes, hasFailure)
+	if index < 0 {
+		return nil
+	}
+	action := fmt.Sprintf("It acknowledges no write, and continues by itself once it can write there. %s reports %q. "+
+		"Check that disk, or start the node with another --marker-directory, and stop no other node.", status.Nodes[index].Address, status.Nodes[index].MarkerFailure)
+	check := nodeCheck{kind: "marker_failed", severity: SeverityError, description: "with a stalled or failing marker directory"}
+	problems := check.buildProblems(status, listAddresses(status, hasFailure))
+	problems[0].Action = action // The path in action must not be searched for placeholders.
 	return problems
 }
 

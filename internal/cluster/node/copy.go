@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -24,6 +25,8 @@ import (
 const (
 	// markerSyncInterval bounds the renames that a power loss undoes.
 	markerSyncInterval = 200 * time.Millisecond
+	// markerRetryInterval is the pause after a failed write of the external marker.
+	markerRetryInterval = 200 * time.Millisecond
 	// formerAddressTimeout delays the first start at a new address, if nothing answers at the former one.
 	formerAddressTimeout = 3 * time.Second
 	// copyWarningInterval is the period of the warning that a copied directory is unconfirmed.
@@ -43,6 +46,8 @@ type copyDetector struct {
 	external atomic.Pointer[externalMarker]
 	// durableEnd is a wal.Position.
 	durableEnd atomic.Uint64
+	// waitForRetry follows a failed write of external. If it returns false, the node must acknowledge nothing any more.
+	waitForRetry func(failure error) bool
 }
 
 func newCopyDetector(config Config) *copyDetector {
@@ -51,19 +56,47 @@ func newCopyDetector(config Config) *copyDetector {
 
 func (d *copyDetector) getDurableEnd() wal.Position { return wal.Position(d.durableEnd.Load()) }
 
-// observeWrite implements wal.Config.OnWrite. Both markers have frame.End when onSync returns.
+// observeWrite implements wal.Config.OnWrite. Both markers have frame.End when onSync returns, unless waitForRetry has returned false.
 func (d *copyDetector) observeWrite(frame wal.PendingFrame) (onSync func()) {
 	external := d.external.Load()
 	var frameWrite <-chan bool
 	if external != nil {
-		frameWrite = external.startWrite(frame, false)
+		frameWrite = external.startFrameWrite(frame)
 	}
 	return func() {
 		d.durableEnd.Store(uint64(frame.End))
 		d.internal.advanceTo(frame.End)
-		if external != nil && !waitForWrite(frameWrite) {
-			waitForWrite(external.startWrite(wal.PendingFrame{End: frame.End}, true))
+		if external == nil || <-frameWrite {
+			return
 		}
+		for {
+			if err := external.writePosition(frame.End); err == nil || !d.waitForRetry(err) {
+				return
+			}
+		}
+	}
+}
+
+// waitForMarkerRetry implements copyDetector.waitForRetry. A node that does not serve yet, or is closing, stops instead.
+func (i *instance) waitForMarkerRetry(failure error) bool {
+	m := i.services.Load()
+	if m != nil && clock.Sleep(i.lifetime, markerRetryInterval) {
+		return true
+	}
+	if i.fail(explainMarkerFailure(failure)); m != nil {
+		m.store.GetHost().Stop(nil)
+	}
+	return false
+}
+
+func explainMarkerFailure(failure error) error {
+	return fmt.Errorf("the node cannot run without its marker: repair that directory, or name another with --marker-directory: %w", failure)
+}
+
+// reportMarkerFailures keeps the node's record current until the instance ends.
+func (i *instance) reportMarkerFailures(cache *gossip.Cache) {
+	for external := i.copyDetector.external.Load(); external != nil && clock.Sleep(i.lifetime, markerStallTimeout/2); {
+		cache.PublishMarkerFailure(strings.ToValidUTF8(external.describeFailure(), "?"))
 	}
 }
 
@@ -103,7 +136,10 @@ func (d *copyDetector) examineStore(store *identity.Store, recoveredEnd wal.Posi
 	if err != nil {
 		return fmt.Errorf("read the marker of the store: %w", err)
 	}
-	lastFrame := d.openExternalMarker(record)
+	lastFrame, err := d.openExternalMarker(record)
+	if err != nil {
+		return explainMarkerFailure(err) // The marker may hold the proof of a rollback.
+	}
 	if lastFrame.End > recoveredEnd && lastFrame.Content != nil {
 		if isRestored, err := restoreFrame(lastFrame.Content); isRestored || err != nil {
 			return cmp.Or(err, errFrameRestored)
@@ -141,9 +177,9 @@ func (d *copyDetector) examineStore(store *identity.Store, recoveredEnd wal.Posi
 }
 
 // openExternalMarker sets external, and returns the last frame that it has recorded.
-func (d *copyDetector) openExternalMarker(record *wire.NodeIdentity) wal.PendingFrame {
+func (d *copyDetector) openExternalMarker(record *wire.NodeIdentity) (wal.PendingFrame, error) {
 	if d.config.MarkerDirectory == "" {
-		return wal.PendingFrame{}
+		return wal.PendingFrame{}, nil
 	}
 	external := newExternalMarker(d.config, getExternalMarkerName(record))
 	d.external.Store(external)
@@ -161,7 +197,9 @@ func listCopiedNodes(config Config, recoveredEnd wal.Position) []*wire.NodeRecor
 
 func (d *copyDetector) activateMarkers() error {
 	if external := d.external.Load(); external != nil {
-		external.activate(d.getDurableEnd())
+		if err := external.activate(d.getDurableEnd()); err != nil {
+			return explainMarkerFailure(err)
+		}
 	}
 	return d.internal.activate(d.getDurableEnd())
 }
@@ -199,10 +237,13 @@ func (i *instance) checkFormerAddress() error {
 	return nil
 }
 
-// hasRunningSuccessor reports whether another node answers at the address of nodeID, whose disk has therefore not been put back.
-func (m *services) hasRunningSuccessor(nodeID uint64) bool {
+// hasRunningSuccessor reports whether the node that has replaced nodeID answers, so that the disk of nodeID has not been put back.
+// That node has the address of nodeID, or had it in the copy, whose successors are those of wire.NodeIdentity.
+func (m *services) hasRunningSuccessor(nodeID uint64, successors []*wire.NodeRecord) bool {
 	former, _ := m.gossip.FindNode(nodeID)
-	return slices.ContainsFunc(m.gossip.ListNodes(), func(peer gossip.Node) bool {
-		return peer.Liveness == gossip.Live && peer.Record.NodeId != nodeID && peer.Record.Address == former.Record.GetAddress()
-	})
+	hasFormerAddress := func(record *wire.NodeRecord) bool {
+		return record.NodeId != nodeID && record.Address == former.Record.GetAddress()
+	}
+	return slices.ContainsFunc(successors, func(record *wire.NodeRecord) bool { return hasFormerAddress(record) && m.isNodeLive(record.NodeId) }) ||
+		slices.ContainsFunc(m.gossip.ListNodes(), func(peer gossip.Node) bool { return peer.Liveness == gossip.Live && hasFormerAddress(peer.Record) })
 }

@@ -145,12 +145,6 @@ func TestMarkerDirectoryRevealsARollbackThatKeepsEveryInode(t *testing.T) {
 	})
 }
 
-func TestUnwritableMarkerDirectoryStopsNoNode(t *testing.T) {
-	runRealCluster(t, filepath.Join(os.DevNull, "marker"), func(t *testing.T, c *realCluster) {
-		assert.Equal(t, "old", getValue(t, c.client))
-	})
-}
-
 // metadataScripts change no content.
 var metadataScripts = map[string]string{
 	"power loss": `true`,

@@ -1,10 +1,17 @@
 package node
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 func TestRetiredStoreKeepsItsLinkedEngineUntilItIsRemoved(t *testing.T) {
@@ -25,4 +32,97 @@ func TestRetiredStoreKeepsItsLinkedEngineUntilItIsRemoved(t *testing.T) {
 
 	config.EngineDirectory = t.TempDir()
 	require.ErrorContains(t, linkEngineDirectory(config), "is not in the engine directory")
+}
+
+// openAndCloseStore does to the directories of config what a start does.
+func openAndCloseStore(config Config) error {
+	i := &instance{config: config, copyDetector: newCopyDetector(config)}
+	i.lifetime, i.fail = context.WithCancelCause(context.Background())
+	return errors.Join(i.openStore(), i.close())
+}
+
+func selectOwnEngines(config Config) error {
+	db, err := openStoppedEngine(config)
+	if err != nil {
+		return err
+	}
+	return db.Close()
+}
+
+// createOriginalAndCopy returns a node with a current store and the retired store 1, and a copy of both its directories.
+func createOriginalAndCopy(t *testing.T) (original, copied Config) {
+	buildConfig := func(root string) Config {
+		return Config{
+			DataDirectory: filepath.Join(root, "data"), EngineDirectory: filepath.Join(root, "engines"),
+			CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler),
+		}.applyDefaults()
+	}
+	originalRoot, copyRoot := t.TempDir(), t.TempDir()
+	original = buildConfig(originalRoot)
+	require.NoError(t, openAndCloseStore(original))
+	require.NoError(t, retireStore(original, 1))
+	require.NoError(t, openAndCloseStore(original))
+	require.NoError(t, exec.Command("cp", "-a", originalRoot+"/.", copyRoot).Run())
+	return original, buildConfig(copyRoot)
+}
+
+func requireEngineCount(t *testing.T, expected int, config Config) {
+	t.Helper()
+	entries, err := os.ReadDir(config.EngineDirectory)
+	require.NoError(t, err)
+	require.Len(t, entries, expected)
+}
+
+func TestCopyDeletesOnlyItsOwnRetiredEngine(t *testing.T) {
+	original, copied := createOriginalAndCopy(t)
+	require.NoError(t, selectOwnEngines(copied))
+	require.NoError(t, removeStore(copied, getStaleDirectory(copied, 1)))
+	requireEngineCount(t, 2, original)
+	requireEngineCount(t, 1, copied)
+	require.NoError(t, errors.Join(openAndCloseStore(copied), openAndCloseStore(original)))
+}
+
+func TestRetiredStoreLeavesAnEngineThatIsNotItsOwn(t *testing.T) {
+	for name, selectConfig := range map[string]func(original, copied Config) Config{
+		"in another engine directory": func(_, copied Config) Config { return copied },
+		"of another data directory": func(original, copied Config) Config {
+			copied.EngineDirectory = original.EngineDirectory
+			return copied
+		},
+		"of the current store": func(original, _ Config) Config {
+			linkPath := filepath.Join(getStaleDirectory(original, 1), engineDirectoryName)
+			target, err := os.Readlink(buildEngineConfig(original).Directory)
+			require.NoError(t, errors.Join(err, os.Remove(linkPath), os.Symlink(target, linkPath)))
+			return original
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original, copied := createOriginalAndCopy(t)
+			config := selectConfig(original, copied)
+			require.NoError(t, removeStore(config, getStaleDirectory(config, 1)))
+			require.NoDirExists(t, getStaleDirectory(config, 1))
+			requireEngineCount(t, 2, original)
+		})
+	}
+}
+
+func TestCopyDoesNotOpenTheEngineOfItsOriginal(t *testing.T) {
+	original, copied := createOriginalAndCopy(t)
+	for engineDirectory, expected := range map[string]string{"": "pass --engine-directory", original.EngineDirectory: "belongs to the data directory " + original.DataDirectory} {
+		copied.EngineDirectory = engineDirectory
+		require.ErrorContains(t, openAndCloseStore(copied), expected)
+		require.ErrorContains(t, selectOwnEngines(copied), expected)
+	}
+	require.NoError(t, os.Rename(original.DataDirectory, original.DataDirectory+".old"))
+	copied.EngineDirectory = original.EngineDirectory
+	require.NoError(t, openAndCloseStore(copied), "the copy is now a move")
+	original.DataDirectory += ".old"
+	require.ErrorContains(t, openAndCloseStore(original), "belongs to the data directory "+copied.DataDirectory)
+}
+
+func TestBackupOpensWithoutTheFormerPathOfItsEngine(t *testing.T) {
+	original, copied := createOriginalAndCopy(t)
+	require.NoError(t, os.RemoveAll(original.EngineDirectory))
+	require.NoError(t, selectOwnEngines(copied))
+	require.NoError(t, openAndCloseStore(copied))
 }

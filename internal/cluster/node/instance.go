@@ -135,10 +135,12 @@ func (i *instance) openStore() (err error) {
 		return err
 	}
 	engineConfig := buildEngineConfig(config)
+	i.copyDetector.waitForRetry = i.waitForMarkerRetry
 	engineConfig.OnWrite, engineConfig.OnCorruption = i.copyDetector.observeWrite, i.fail
 	if i.engine, err = engine.Open(engineConfig); err != nil {
 		return err
 	}
+	recordEngineOwner(config)
 	recoveredEnd := i.engine.GetLogEnd()
 	if i.identity, i.isFirstStart, err = identity.OpenStore(i.engine, config.FS, storeDirectory); err != nil || i.isFenced() {
 		return err

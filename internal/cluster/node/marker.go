@@ -135,7 +135,7 @@ func (m *marker) removeNames(names []markerName) error {
 func (m *marker) activate(position wal.Position) error {
 	originals, copies, err := m.listNames()
 	if err != nil {
-		return err
+		return fmt.Errorf("list the marker in %s: %w", m.directory, err)
 	}
 	name, previousPath := markerName{position: position}, m.fileSystem.PathJoin(m.directory, "new")
 	if len(originals) > 0 {
@@ -161,23 +161,30 @@ func (m *marker) activate(position wal.Position) error {
 	return nil
 }
 
-// advanceTo renames an active marker. It returns the marker's position.
-// A failure does not stop the node, because some filesystems cannot rename on a full disk.
-func (m *marker) advanceTo(position wal.Position) wal.Position {
+// renameTo advances an active marker. It returns the marker's position, which is 0 until activate.
+func (m *marker) renameTo(position wal.Position) (wal.Position, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.current == nil {
-		return 0
+		return 0, nil
 	}
 	if position > m.current.position {
 		next := markerName{position, m.current.fingerprint}
 		if err := m.fileSystem.Rename(m.getPath(*m.current), m.getPath(next)); err != nil {
-			m.logError(err)
-		} else {
-			*m.current = next
+			return m.current.position, err
 		}
+		*m.current = next
 	}
-	return m.current.position
+	return m.current.position, nil
+}
+
+// advanceTo is renameTo, but only logs a failure, because some filesystems cannot rename on a full disk.
+func (m *marker) advanceTo(position wal.Position) wal.Position {
+	named, err := m.renameTo(position)
+	if err != nil {
+		m.logError(err)
+	}
+	return named
 }
 
 func (m *marker) syncName() {
@@ -188,7 +195,7 @@ func (m *marker) syncName() {
 
 func (m *marker) logError(err error) {
 	m.errorRate.Do(func() {
-		m.logger.Error("the marker cannot be written, so it would not reveal a restore of this node", "directory", m.directory, "error", err)
+		m.logger.Error("a write of the marker, which reveals a rollback of this node, has failed", "directory", m.directory, "error", err)
 	})
 }
 

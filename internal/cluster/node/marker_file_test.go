@@ -171,11 +171,13 @@ func TestSmallWriteSyncsItsEncryptedMarkerInParallel(t *testing.T) {
 		content, err := engine.ReadFile(disk, testMarkerDirectory+markerFileName)
 		require.NoError(t, err)
 		require.False(t, bytes.Contains(content, value))
-		require.True(t, bytes.Contains(i.copyDetector.external.Load().readLastFrame().Content, value))
+		frame, err := i.copyDetector.external.Load().readLastFrame()
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(frame.Content, value))
 	})
 }
 
-func TestStalledMarkerDelaysOnlyOneSync(t *testing.T) {
+func TestStalledMarkerDelaysEverySync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		i := openTestStore(t, vfs.NewMem(), func(isMarker bool) error {
 			if isMarker {
@@ -188,6 +190,6 @@ func TestStalledMarkerDelaysOnlyOneSync(t *testing.T) {
 		for _, length := range []int{1, 1, slotBytes} {
 			require.NoError(t, i.engine.Set([]byte(testValueKey), make([]byte, length), engine.Sync))
 		}
-		require.Equal(t, externalWriteTimeout, time.Since(startTime))
+		require.Equal(t, 3*time.Minute, time.Since(startTime))
 	})
 }

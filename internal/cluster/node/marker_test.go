@@ -37,11 +37,6 @@ func TestFingerprintWithoutBirthTimeDistinguishesAReusedInodeNumber(t *testing.T
 }
 
 func TestBothMarkersNameEverySyncBeforeItIsAcknowledged(t *testing.T) {
-	synctest.Test(t, testMarkerLag)
-}
-
-// testMarkerLag needs virtual time, in which no rename exceeds externalWriteTimeout.
-func testMarkerLag(t *testing.T) {
 	detector := newCopyDetector(Config{DataDirectory: t.TempDir(), MarkerDirectory: t.TempDir()}.applyDefaults())
 	require.NoError(t, detector.examineStore(openMemberStore(t), 0, nil))
 	defer detector.close()

@@ -101,3 +101,35 @@ func TestCopyWaitsOnlyForADiskThatWasReplacedAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiesAtNewAddressesDoNotWaitForAReplacedDisk(t *testing.T) {
+	for name, isClone := range map[string]bool{"clone": true, "move": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+				putValue(t, cluster.NewClient(), "saved")
+				cluster.StopNode(2)
+				cluster.WipeDisk(2)
+				cluster.RestartNode(2)
+				time.Sleep(5 * time.Second)
+				visitIndexes(cluster.StopNode, 0, 1, 2)
+				addresses := []string{"copy0", "copy1", "copy2"}
+				var copies []*node.Node
+				for index, address := range addresses {
+					disk := cluster.CopyDisk(index)
+					if isClone {
+						_, err := node.Restore(disk.BuildOfflineConfig(), node.RestoreOptions{RestoreID: 1, IsClone: true})
+						require.NoError(t, err)
+					}
+					copied, err := startUnmanagedNode(cluster, disk, address, addresses...)
+					require.NoError(t, err)
+					defer func() { assert.NoError(t, copied.Close()) }()
+					copies = append(copies, copied)
+				}
+				cluster.WaitUntil("the copies vote", func() bool {
+					return copies[0].GetStore().GetHost().IsVoting() && copies[1].GetStore().GetHost().IsVoting()
+				})
+			})
+		})
+	}
+}

@@ -3,8 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/cluster/identity"
@@ -99,41 +97,23 @@ func openStoppedEngine(config Config) (*engine.Engine, error) {
 	engineConfig := buildEngineConfig(config)
 	engineConfig.FailsWithoutSpace = true
 	engineConfig.OnCorruption = func(error) {} // The read returns the error.
+	if err := selectEngine(config, getStoreDirectory(config)); err != nil {
+		return nil, err
+	}
 	if _, err := config.FS.Stat(engineConfig.Directory); err != nil {
 		return nil, fmt.Errorf("data directory %s holds no store: %w", config.DataDirectory, err)
-	}
-	if err := selectEngine(config, engineConfig.Directory); err != nil {
-		return nil, err
 	}
 	db, err := engine.Open(engineConfig)
 	if errors.Is(err, engine.ErrDirectoryInUse) {
 		return nil, fmt.Errorf("stop the node first: %w", err)
+	} else if err != nil {
+		return nil, err
 	}
-	return db, err
-}
-
-// selectEngine makes a linked engine the one in config.EngineDirectory, because the copy of a data directory links to the engine of its original.
-func selectEngine(config Config, linkPath string) error {
-	target, err := os.Readlink(linkPath)
-	if err != nil {
-		return nil //nolint:nilerr // The engine is not a link.
+	recordEngineOwner(config)
+	for _, staleDirectory := range listStoreDirectories(config)[1:] {
+		if err := selectEngine(config, staleDirectory); err != nil {
+			config.Logger.Warn("a retired store has no engine of its own", "cause", err)
+		}
 	}
-	if config.EngineDirectory == "" {
-		return fmt.Errorf("%s links to the engine %s, which may be that of its original: pass --engine-directory with the directory that holds its own copy", config.DataDirectory, target)
-	}
-	if checkEngineLink(config, linkPath) == nil {
-		return nil
-	}
-	ownTarget, err := filepath.Abs(filepath.Join(config.EngineDirectory, filepath.Base(target)))
-	if err == nil {
-		_, err = os.Stat(ownTarget)
-	}
-	if err != nil {
-		return fmt.Errorf("the engine of %s is not in the engine directory %s: put its backup there: %w", config.DataDirectory, config.EngineDirectory, err)
-	}
-	temporaryPath := linkPath + ".tmp"
-	if err := errors.Join(os.RemoveAll(temporaryPath), os.Symlink(ownTarget, temporaryPath)); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(temporaryPath, linkPath), engine.SyncDirectory(config.FS, getStoreDirectory(config)))
+	return db, nil
 }

@@ -154,7 +154,10 @@ func (i *instance) startClusterServices(membership *wire.ClusterMembership) erro
 	})
 	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
 	m.revoker = delegation.NewRevoker(m.router)
-	replacedIDs := i.identity.GetRecord().ReplacedNodeIds
+	copied := i.identity.GetRecord()
+	hasLeftBeforeCopy := func(nodeID uint64) bool {
+		return slices.Contains(copied.ReplacedNodeIds, nodeID) && m.hasRunningSuccessor(nodeID, copied.Successors)
+	}
 	isUnverified := func() bool { return i.identity.GetState() == identity.Unverified }
 	m.store, err = kvserver.Open(kvserver.Config{
 		Replication: replication.Config{
@@ -165,7 +168,7 @@ func (i *instance) startClusterServices(membership *wire.ClusterMembership) erro
 			Clock:             config.Clock,
 			Logger:            config.Logger,
 			RequiresAllPeers:  isUnverified(),
-			HasLeftBeforeCopy: func(nodeID uint64) bool { return slices.Contains(replacedIDs, nodeID) && m.hasRunningSuccessor(nodeID) },
+			HasLeftBeforeCopy: hasLeftBeforeCopy,
 			FindRoute:         m.gossip.FindRoute,
 			ResolveAddress:    m.gossip.ResolveAddress,
 			IsDrained:         func() bool { return m.gossip.GetOwnMode() != wire.NodeMode_SERVING || isUnverified() },
@@ -234,6 +237,7 @@ func (i *instance) startBackgroundTasks(m *services) {
 	i.tasks.Go(func() {
 		m.gossip.RunPressureReports(i.lifetime, m.store.GetPayloadServer().GetReceiver().GetPressure)
 	})
+	i.tasks.Go(func() { i.reportMarkerFailures(m.gossip) })
 	i.tasks.Go(func() { i.runVerification(m) })
 	i.tasks.Go(func() { i.failOnDeclaredLoss(m.gossip) })
 	i.tasks.Go(func() { i.deleteStaleStores(m) })

@@ -197,6 +197,9 @@ func (i *instance) offerStaleParts(m *services, nodeID uint64) (usedBytes uint64
 		return 0, nil
 	}
 	directory := getStaleDirectory(i.config, nodeID)
+	if _, err := resolveStaleEngineLink(i.config, directory); err != nil {
+		return 0, err
+	}
 	engineConfig := buildEngineConfig(i.config)
 	engineConfig.Directory, engineConfig.CacheBytes = i.config.FS.PathJoin(directory, engineDirectoryName), engine.MinCacheBytes
 	engineConfig.OnCorruption = func(error) {} // The read returns the error.

@@ -21,7 +21,7 @@ const (
 	refusalMagic    = "REFUSE"
 	revocationMagic = "REVOKE"
 	maxRefusalBytes = 1024
-	wireVersion     = 4
+	wireVersion     = 5
 )
 
 func encodePreface(version uint16) []byte {

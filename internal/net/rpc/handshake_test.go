@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	currentVersion = "NEREID\x04\x00"
+	currentVersion = "NEREID\x05\x00"
 	// currentPreface includes an empty greeting.
 	currentPreface = currentVersion + "\x00\x00"
 )
@@ -104,7 +104,7 @@ func TestClientRejectsAnInvalidServer(t *testing.T) {
 		expected     error
 		expectedText string
 	}{
-		"newer version":  {"NEREID\x05\x00", rpc.ErrHandshake, "peer uses wire version 5, but this process supports only version 4"},
+		"newer version":  {"NEREID\x06\x00", rpc.ErrHandshake, "peer uses wire version 6, but this process supports only version 5"},
 		"long greeting":  {currentVersion + "\xff\xff", rpc.ErrHandshake, "greeting of 65535 bytes"},
 		"bad greeting":   {currentVersion + "\x01\x00\xff", rpc.ErrHandshake, "malformed greeting"},
 		"other protocol": {"HTTP/1.1 400", rpc.ErrHandshake, `peer sent the preface "HTTP/1"`},
@@ -143,7 +143,7 @@ func (f *fixture) dialPlaintextServer() net.Conn {
 func TestServerRejectsAnInvalidClient(t *testing.T) {
 	waitRequest := encodeHeader(1, methodWait.ID, 7, 0, 0)
 	for name, testCase := range map[string]struct{ input, expectedOutput string }{
-		"newer version":        {"NEREID\x05\x00" + waitRequest, currentVersion},
+		"newer version":        {"NEREID\x06\x00" + waitRequest, currentVersion},
 		"unknown kind":         {currentPreface + encodeHeader(0, 0, 0, 0, 0), "unknown kind 0"},
 		"server's kind":        {currentPreface + encodeHeader(5, 0, 0, 0, 0), "a client cannot send kind 5"},
 		"oversized message":    {currentPreface + encodeHeader(1, 1, 1, 1<<26+1, 0), "message of 67108865 bytes (limit 67108864)"},

@@ -111,7 +111,10 @@ type NodeRecord struct {
 	// used_reserve_bytes is the used or withheld part of the reserve of the engine's device. Its changes alone are not gossiped.
 	UsedReserveBytes uint64 `protobuf:"varint,18,opt,name=used_reserve_bytes,json=usedReserveBytes,proto3" json:"used_reserve_bytes,omitempty"`
 	// pressure is absent unless the node is saturated. It is meaningless for a node that is not live.
-	Pressure      *Pressure `protobuf:"bytes,30,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	Pressure *Pressure `protobuf:"bytes,30,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	// marker_failure, if not empty, is why the node cannot write its marker directory. It then
+	// acknowledges no write, and soon accepts no connection, so it cannot report that on request.
+	MarkerFailure string `protobuf:"bytes,31,opt,name=marker_failure,json=markerFailure,proto3" json:"marker_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +287,13 @@ func (x *NodeRecord) GetPressure() *Pressure {
 		return x.Pressure
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetMarkerFailure() string {
+	if x != nil {
+		return x.MarkerFailure
+	}
+	return ""
 }
 
 // NodeMode is what an administrator has decided for a node. Modes are ordered by (version, value).
@@ -591,7 +601,7 @@ var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\x1a\x1dinternal/net/wire/range.proto\"\x8e\x06\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\x1a\x1dinternal/net/wire/range.proto\"\xb5\x06\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -617,7 +627,8 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytes\x12#\n" +
 	"\rretired_bytes\x18\x11 \x01(\x04R\fretiredBytes\x12,\n" +
 	"\x12used_reserve_bytes\x18\x12 \x01(\x04R\x10usedReserveBytes\x121\n" +
-	"\bpressure\x18\x1e \x01(\v2\x15.nereid.wire.PressureR\bpressureJ\x04\b\x15\x10\x16\"\x8e\x01\n" +
+	"\bpressure\x18\x1e \x01(\v2\x15.nereid.wire.PressureR\bpressure\x12%\n" +
+	"\x0emarker_failure\x18\x1f \x01(\tR\rmarkerFailureJ\x04\b\x15\x10\x16\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +

@@ -45,6 +45,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.RetiredBytes = m.RetiredBytes
 	r.UsedReserveBytes = m.UsedReserveBytes
 	r.Pressure = m.Pressure.CloneVT()
+	r.MarkerFailure = m.MarkerFailure
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -191,6 +192,15 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MarkerFailure) > 0 {
+		i -= len(m.MarkerFailure)
+		copy(dAtA[i:], m.MarkerFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MarkerFailure)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.Pressure != nil {
 		size, err := m.Pressure.MarshalToSizedBufferVT(dAtA[:i])
@@ -681,6 +691,10 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.Pressure != nil {
 		l = m.Pressure.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.MarkerFailure)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1251,6 +1265,38 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			if err := m.Pressure.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkerFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -35,6 +35,8 @@ type NodeIdentity struct {
 	IsUnverified bool `protobuf:"varint,8,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	// replaced_node_ids accompanies is_unverified. It has the nodes whose disks had been replaced when the copy was taken.
 	ReplacedNodeIds []uint64 `protobuf:"fixed64,9,rep,packed,name=replaced_node_ids,json=replacedNodeIds,proto3" json:"replaced_node_ids,omitempty"`
+	// successors accompanies replaced_node_ids. It has the nodes that had their addresses when the copy was taken.
+	Successors []*NodeRecord `protobuf:"bytes,13,rep,name=successors,proto3" json:"successors,omitempty"`
 	// suspicion is the cause of is_unverified.
 	Suspicion string `protobuf:"bytes,10,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
 	// restore is absent unless 'nereid node restore' has run on this store.
@@ -113,6 +115,13 @@ func (x *NodeIdentity) GetIsUnverified() bool {
 func (x *NodeIdentity) GetReplacedNodeIds() []uint64 {
 	if x != nil {
 		return x.ReplacedNodeIds
+	}
+	return nil
+}
+
+func (x *NodeIdentity) GetSuccessors() []*NodeRecord {
+	if x != nil {
+		return x.Successors
 	}
 	return nil
 }
@@ -638,14 +647,17 @@ var File_internal_net_wire_node_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a internal/net/wire/identity.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/replication.proto\"\x87\x03\n" +
+	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a internal/net/wire/identity.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/replication.proto\"\xc0\x03\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12'\n" +
 	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\x12\x18\n" +
 	"\aaddress\x18\a \x01(\tR\aaddress\x12#\n" +
 	"\ris_unverified\x18\b \x01(\bR\fisUnverified\x12*\n" +
-	"\x11replaced_node_ids\x18\t \x03(\x06R\x0freplacedNodeIds\x12\x1c\n" +
+	"\x11replaced_node_ids\x18\t \x03(\x06R\x0freplacedNodeIds\x127\n" +
+	"\n" +
+	"successors\x18\r \x03(\v2\x17.nereid.wire.NodeRecordR\n" +
+	"successors\x12\x1c\n" +
 	"\tsuspicion\x18\n" +
 	" \x01(\tR\tsuspicion\x12.\n" +
 	"\arestore\x18\v \x01(\v2\x14.nereid.wire.RestoreR\arestore\x120\n" +
@@ -716,8 +728,8 @@ var file_internal_net_wire_node_proto_goTypes = []any{
 	(*ClusterStatusResponse)(nil),      // 7: nereid.wire.ClusterStatusResponse
 	nil,                                // 8: nereid.wire.ClusterMembership.CountersEntry
 	(*ClusterStatusResponse_Node)(nil), // 9: nereid.wire.ClusterStatusResponse.Node
-	(*Restore)(nil),                    // 10: nereid.wire.Restore
-	(*NodeRecord)(nil),                 // 11: nereid.wire.NodeRecord
+	(*NodeRecord)(nil),                 // 10: nereid.wire.NodeRecord
+	(*Restore)(nil),                    // 11: nereid.wire.Restore
 	(*RangeDescriptor)(nil),            // 12: nereid.wire.RangeDescriptor
 	(*Route)(nil),                      // 13: nereid.wire.Route
 	(*SpaceResponse)(nil),              // 14: nereid.wire.SpaceResponse
@@ -725,25 +737,26 @@ var file_internal_net_wire_node_proto_goTypes = []any{
 }
 var file_internal_net_wire_node_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.NodeIdentity.manifest:type_name -> nereid.wire.ClusterManifest
-	10, // 1: nereid.wire.NodeIdentity.restore:type_name -> nereid.wire.Restore
-	11, // 2: nereid.wire.ClusterManifest.nodes:type_name -> nereid.wire.NodeRecord
-	12, // 3: nereid.wire.ClusterManifest.ranges:type_name -> nereid.wire.RangeDescriptor
-	1,  // 4: nereid.wire.ClusterMembership.manifest:type_name -> nereid.wire.ClusterManifest
-	11, // 5: nereid.wire.ClusterMembership.peers:type_name -> nereid.wire.NodeRecord
-	8,  // 6: nereid.wire.ClusterMembership.counters:type_name -> nereid.wire.ClusterMembership.CountersEntry
-	11, // 7: nereid.wire.DescribeNodeResponse.node:type_name -> nereid.wire.NodeRecord
-	2,  // 8: nereid.wire.DescribeNodeResponse.membership:type_name -> nereid.wire.ClusterMembership
-	2,  // 9: nereid.wire.InstallClusterRequest.membership:type_name -> nereid.wire.ClusterMembership
-	9,  // 10: nereid.wire.ClusterStatusResponse.nodes:type_name -> nereid.wire.ClusterStatusResponse.Node
-	13, // 11: nereid.wire.ClusterStatusResponse.routes:type_name -> nereid.wire.Route
-	14, // 12: nereid.wire.ClusterStatusResponse.space:type_name -> nereid.wire.SpaceResponse
-	15, // 13: nereid.wire.ClusterMembership.CountersEntry.value:type_name -> nereid.wire.WriteCounter
-	11, // 14: nereid.wire.ClusterStatusResponse.Node.record:type_name -> nereid.wire.NodeRecord
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 1: nereid.wire.NodeIdentity.successors:type_name -> nereid.wire.NodeRecord
+	11, // 2: nereid.wire.NodeIdentity.restore:type_name -> nereid.wire.Restore
+	10, // 3: nereid.wire.ClusterManifest.nodes:type_name -> nereid.wire.NodeRecord
+	12, // 4: nereid.wire.ClusterManifest.ranges:type_name -> nereid.wire.RangeDescriptor
+	1,  // 5: nereid.wire.ClusterMembership.manifest:type_name -> nereid.wire.ClusterManifest
+	10, // 6: nereid.wire.ClusterMembership.peers:type_name -> nereid.wire.NodeRecord
+	8,  // 7: nereid.wire.ClusterMembership.counters:type_name -> nereid.wire.ClusterMembership.CountersEntry
+	10, // 8: nereid.wire.DescribeNodeResponse.node:type_name -> nereid.wire.NodeRecord
+	2,  // 9: nereid.wire.DescribeNodeResponse.membership:type_name -> nereid.wire.ClusterMembership
+	2,  // 10: nereid.wire.InstallClusterRequest.membership:type_name -> nereid.wire.ClusterMembership
+	9,  // 11: nereid.wire.ClusterStatusResponse.nodes:type_name -> nereid.wire.ClusterStatusResponse.Node
+	13, // 12: nereid.wire.ClusterStatusResponse.routes:type_name -> nereid.wire.Route
+	14, // 13: nereid.wire.ClusterStatusResponse.space:type_name -> nereid.wire.SpaceResponse
+	15, // 14: nereid.wire.ClusterMembership.CountersEntry.value:type_name -> nereid.wire.WriteCounter
+	10, // 15: nereid.wire.ClusterStatusResponse.Node.record:type_name -> nereid.wire.NodeRecord
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_node_proto_init() }

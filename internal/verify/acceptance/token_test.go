@@ -177,7 +177,7 @@ func TestConnectionErrorsNameTheirCause(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	newerNode := startServer(t, newNodeListener(t, listener, d.getPath("node0", "credential.pem")), func(connection net.Conn) {
-		_, _ = io.WriteString(connection, "NEREID\x05\x00")
+		_, _ = io.WriteString(connection, "NEREID\x06\x00")
 	})
 	futureNode := d.startFutureNode()
 	token := d.createToken("--role worker").Token
@@ -188,7 +188,7 @@ func TestConnectionErrorsNameTheirCause(t *testing.T) {
 		secureWebServer.Listener.Addr().String(): "wrong address",
 		foreign.addresses[0]:                     "wrong cluster",
 		futureNode:                               "clock skew",
-		newerNode:                                "peer uses wire version 5, but this process supports only version 4",
+		newerNode:                                "peer uses wire version 6, but this process supports only version 5",
 	} {
 		for _, commandLine := range []string{"join --config-directory worker --timeout 0", "token list --timeout 0", "wait /", "mount ."} {
 			// Without a limit, only a certain cause ends the command.

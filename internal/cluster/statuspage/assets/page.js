@@ -20,6 +20,7 @@ const problemBadges = {
   node_silent: ["amber", "no answer"],
   node_full: ["red", "full"],
   drive_stalled: ["red", "stalled drive"],
+  marker_failed: ["red", "marker failed"],
   disk_slow: ["amber", "slow disk"],
   clock_skewed: ["amber", "skewed clock"],
   node_nearly_full: ["amber", "nearly full"],
