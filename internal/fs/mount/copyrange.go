@@ -19,7 +19,11 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 		if err := s.mappings.FlushStores(ctx, source.node.Inode); err != nil {
 			return 0, err
 		}
-		return destination.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), maxLength)
+		length, err := destination.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), maxLength)
+		if err != nil {
+			return 0, err
+		}
+		return length, s.mappings.ShowChanges(ctx, source.node.Inode)
 	})
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -150,6 +151,10 @@ func (s *server) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOu
 			return err
 		}
 		offset, err := handle.file.Seek(ctx, int64(input.Offset), int(input.Whence))
+		// ENXIO also reveals a change.
+		if err == nil || errors.Is(err, syscall.ENXIO) {
+			err = cmp.Or(s.mappings.ShowChanges(ctx, handle.node.Inode), err)
+		}
 		if err != nil {
 			return err
 		}

@@ -32,13 +32,18 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 	case call != nil:
 		return s.answerOwnStat(ctx, call, target)
 	}
+	mayHaveStores := s.mappings.MayHaveStores(target.Inode)
+	ignoresStores := mayHaveStores && s.inspector.IsCheckingPermission(threadID)
 	// The block count and the times must include the stores.
-	if s.mappings.MayHaveStores(target.Inode) && !s.inspector.IsCheckingPermission(threadID) {
+	if mayHaveStores && !ignoresStores {
 		if err := s.mappings.FlushStores(ctx, target.Inode); err != nil {
 			return nil, err
 		}
 	}
 	attributes, err := s.readFileAttributes(ctx, threadID, target)
+	if err == nil && !ignoresStores {
+		err = s.mappings.ShowChanges(ctx, target.Inode)
+	}
 	if err != nil {
 		return nil, err
 	}

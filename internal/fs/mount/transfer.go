@@ -49,8 +49,11 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 	}
 	copies := s.connection.DeferReplyCopies(&input.InHeader)
 	if err := s.runCall(&input.InHeader, read.GetLength(), func(ctx context.Context) (err error) {
-		length, err = read.Serve(ctx, destination, copies)
-		return err
+		isContinuation := read.IsContinuation()
+		if length, err = read.Serve(ctx, destination, copies); err != nil || isContinuation {
+			return err
+		}
+		return s.mappings.ShowChanges(ctx, handle.node.Inode)
 	}); err != nil {
 		return 0, err
 	}

@@ -19,6 +19,8 @@
 //     and it covers the file. A page read beyond the file fails, which gives SIGBUS (size.go).
 //  5. A call on the main inode sees the earlier stores. Its handler calls Server.FlushStores before it
 //     uses the file, Server.UpdatePages after a change, and Server.ShowSize before it reveals a size.
+//  6. No update replays a change over a store that follows a call which has revealed that change.
+//     The handler of such a call calls Server.ShowChanges after its read.
 //
 // # Waits
 //

@@ -44,7 +44,8 @@ func (f *mappedFile) recordPageRead(endOffset int64) (*fs.CacheSet, error) {
 	f.server.mutex.Unlock()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.hasPages = true
+	// The first O_RDWR handle must restart this read, for which no call of showChanges has waited.
+	f.hasPages, f.hasUncopiedPages = true, f.hasUncopiedPages || !f.needsCopies
 	switch {
 	case f.set == nil:
 		return nil, errors.New("no handle of the mapped file is readable")

@@ -151,6 +151,15 @@ func (s *Server) UpdatePages(ctx context.Context, inode uint64, changed pageread
 	return nil
 }
 
+// ShowChanges must separate each read of the bytes or attributes of inode from the reply that reveals them. It returns once the
+// pages that can get stores have every committed change, whose later update would overwrite a store that follows that reply.
+func (s *Server) ShowChanges(ctx context.Context, inode uint64) error {
+	if file := s.findFile(inode); file != nil {
+		return file.showChanges(ctx)
+	}
+	return nil
+}
+
 // ShowSize must precede each reply that tells a program that inode has size bytes or more. It returns once a mapping can use the bytes.
 func (s *Server) ShowSize(ctx context.Context, inode uint64, size int64) error {
 	if file := s.findFile(inode); file != nil && !file.recordShownSize(size) {

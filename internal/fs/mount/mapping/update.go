@@ -33,6 +33,8 @@ var errOutdatedSnapshot = errors.New("the file may have grown since the snapshot
 type updateState struct {
 	// No cached page is older than refreshedVersion.
 	refreshedVersion fs.ContentVersion
+	// updatedVersion is the same bound, from the last update of all pages.
+	updatedVersion fs.ContentVersion
 	// refreshedPeriod is the period of the last refresh.
 	refreshedPeriod fs.CachePeriod
 	// These are zero unless an update is running.
@@ -58,14 +60,11 @@ func (f *mappedFile) Refresh(ctx context.Context, version fs.ContentVersion) err
 		return err
 	}
 	f.followSize(version.Length)
-	f.mutex.Lock()
-	isOutdated := f.hasPages && version.IsAfter(f.refreshedVersion)
-	f.mutex.Unlock()
-	if isOutdated {
+	if f.mayLackVersion(version) {
 		// The end of the mount does not end the context of a subscription.
 		ctx, cancel := f.server.config.NewContext(maxRequestLength)
 		defer cancel()
-		if err := f.updatePages(ctx, pagereads.NewSuffix(0)); err != nil {
+		if err := f.updateToVersion(ctx, version); err != nil {
 			return err
 		}
 	}
@@ -75,6 +74,28 @@ func (f *mappedFile) Refresh(ctx context.Context, version fs.ContentVersion) err
 		f.refreshedVersion, f.refreshedPeriod = version, period
 	}
 	return nil
+}
+
+// mayLackVersion reports whether a cached page may be older than version.
+func (f *mappedFile) mayLackVersion(version fs.ContentVersion) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.hasPages && version.IsAfter(f.refreshedVersion) && version.IsAfter(f.updatedVersion)
+}
+
+// showChanges is Server.ShowChanges. It does not rely on the subscription, which may not have been told of a committed change yet.
+func (f *mappedFile) showChanges(ctx context.Context) error {
+	f.mutex.Lock()
+	mayGetStores := f.needsCopies && f.hasPages
+	f.mutex.Unlock()
+	if !mayGetStores {
+		return nil
+	}
+	attributes, err := f.server.config.FileSystem.GetAttributes(ctx, f.inode)
+	if err != nil || !f.mayLackVersion(attributes.GetContentVersion()) {
+		return err
+	}
+	return f.updateToVersion(ctx, attributes.GetContentVersion())
 }
 
 // IsBlocked implements fs.Cache.
@@ -108,6 +129,16 @@ func (f *mappedFile) setUpdateStartTime(startTime time.Time) {
 
 // updatePages returns once the size, the end of the file and the pages of changed are no older than the call.
 func (f *mappedFile) updatePages(ctx context.Context, changed pagereads.Interval) error {
+	return f.runUpdate(ctx, changed, func() bool { return true })
+}
+
+// updateToVersion returns once no cached page is older than version. The calls that wait for one update share the next.
+func (f *mappedFile) updateToVersion(ctx context.Context, version fs.ContentVersion) error {
+	return f.runUpdate(ctx, pagereads.NewSuffix(0), func() bool { return f.mayLackVersion(version) })
+}
+
+// runUpdate is updatePages, unless isNeeded returns false after the earlier updates.
+func (f *mappedFile) runUpdate(ctx context.Context, changed pagereads.Interval, isNeeded func() bool) error {
 	f.mutex.Lock()
 	set, hasPages := f.set, f.hasPages
 	f.mutex.Unlock()
@@ -126,6 +157,9 @@ func (f *mappedFile) updatePages(ctx context.Context, changed pagereads.Interval
 		return err
 	}
 	defer f.updateSlot.Release(1)
+	if !isNeeded() {
+		return nil
+	}
 	f.setUpdateStartTime(time.Now())
 	defer f.setUpdateStartTime(time.Time{})
 	for {
@@ -144,7 +178,7 @@ func (f *mappedFile) attemptUpdate(ctx context.Context, changed pagereads.Interv
 	if err != nil {
 		return err
 	}
-	size := attributes.Size
+	size, includesAllPages := attributes.Size, changed == pagereads.NewSuffix(0)
 	f.coverSize(size)
 	// Later reads get at least the version of attributes.
 	if err := f.reads.WaitForReads(ctx, pagereads.NewSuffix(0)); err != nil {
@@ -168,7 +202,13 @@ func (f *mappedFile) attemptUpdate(ctx context.Context, changed pagereads.Interv
 	f.mutex.Lock()
 	f.completeSize = min(size, f.minSuppliedSize)
 	f.mutex.Unlock()
-	return f.lowerSize(size, expiryCount)
+	if err := f.lowerSize(size, expiryCount); err != nil || !includesAllPages {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.updatedVersion = attributes.GetContentVersion()
+	return nil
 }
 
 // updateSpan updates or drops the changed pages of span.

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -42,7 +43,8 @@ func (w *writableFiles) existOnOtherMount() bool {
 }
 
 func (s *Server) addWritableFileCount(delta int32) {
-	if err := s.writableFiles.addCount(delta); err != nil {
+	// EBADF follows Close, which has ended the lock.
+	if err := s.writableFiles.addCount(delta); err != nil && !errors.Is(err, unix.EBADF) {
 		s.config.Logger.Error("cannot tell the other mounts of this machine about writable mappings", "error", err)
 	}
 }

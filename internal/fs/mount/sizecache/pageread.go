@@ -77,6 +77,9 @@ func (c *Cache) attemptRead(ctx context.Context, read pageRead) (length int, isA
 		return 0, false, err
 	}
 	length, version, err := readPages(ctx, read, buffered)
+	if err == nil {
+		err = c.table.config.Mappings.ShowChanges(ctx, c.inode)
+	}
 	if err == nil && length > 0 {
 		err = c.table.config.Mappings.ShowSize(ctx, c.inode, read.offset+int64(length))
 	}

@@ -21,6 +21,7 @@ type Mappings interface {
 	HasCache(cache fs.Cache) bool
 	MayHaveStores(inode uint64) bool
 	FlushStores(ctx context.Context, inode uint64) error
+	ShowChanges(ctx context.Context, inode uint64) error
 	ShowSize(ctx context.Context, inode uint64, size int64) error
 }
 
