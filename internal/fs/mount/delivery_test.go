@@ -1,10 +1,12 @@
 package mount_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount"
@@ -39,4 +41,23 @@ func TestReadIntoMappingOfAnotherMountSurvivesItsExpiry(t *testing.T) {
 	release()
 	hooks.calls.Wait()
 	assert.Equal(t, "!", string(readAt(t, descriptor, 1, 0)))
+}
+
+func TestReadFillsMappingWithoutReadPermission(t *testing.T) {
+	requireWritableMappings(t)
+	runWithBothRequestSizes(t, func(t *testing.T, mounts mountPair) {
+		for _, length := range []int{1, 3 * 4096, 3 * mebibyte} {
+			data := generateBytes(length)
+			outputPath, remotePath := mounts.getPaths(fmt.Sprint(length))
+			writeFile(t, mounts[0]+"/input", data)
+			writeFile(t, outputPath, make([]byte, length))
+			mapping := mapFile(t, openFile(t, outputPath, unix.O_RDWR), length, unix.PROT_WRITE, unix.MAP_SHARED)
+			mapping[0] = ^data[0]
+			count, err := unix.Pread(openFile(t, mounts[0]+"/input", unix.O_RDONLY), mapping, 0)
+			require.NoError(t, err)
+			require.Equal(t, length, count)
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+			requireContent(t, remotePath, data)
+		}
+	})
 }

@@ -159,9 +159,29 @@ func storePage(threadID uint32, part []unix.RemoteIovec, data, stored []byte) er
 		} else if err != nil {
 			return ignoreNotInspectable(classifyError(fmt.Sprintf("memory of thread %d", threadID), err))
 		}
-		if err := copySegments(threadID, part, stored); err != nil || bytes.Equal(data, stored) {
+		err := copySegments(threadID, part, stored)
+		if errors.Is(err, ErrBadAddress) {
+			err = readWriteOnlyMemory(threadID, part[0].Base, stored)
+		}
+		if err != nil || bytes.Equal(data, stored) {
 			return ignoreNotInspectable(err)
 		}
 	}
 	return fmt.Errorf("the page at %#x of thread %d has lost %d stores in a row", part[0].Base, threadID, maxDeliveryCount)
+}
+
+// readWriteOnlyMemory reads a mapping with PROT_WRITE alone, which process_vm_readv refuses. A kernel
+// with proc_mem.force_override refuses this too, and the error is then ErrNotInspectable.
+func readWriteOnlyMemory(threadID uint32, address uintptr, destination []byte) error {
+	descriptor, err := unix.Open(threadFile{threadID, "mem"}.getPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		defer unix.Close(descriptor)
+		_, err = unix.Pread(descriptor, destination, int64(address))
+	}
+	if errors.Is(err, unix.EIO) {
+		return fmt.Errorf("%w: its page at %#x is not readable", ErrNotInspectable, address)
+	} else if err != nil {
+		return classifyError(fmt.Sprintf("memory of thread %d", threadID), err)
+	}
+	return nil
 }
