@@ -59,7 +59,7 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
 		if input.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE {
-			if err := s.checkNotRunning(target); err != nil {
+			if err := s.checkNotRunning(target.Inode); err != nil {
 				return err
 			}
 		}

@@ -38,10 +38,10 @@ func (t *executionTable) hasInode(inode uint64) bool {
 
 // checkNotRunning must precede an open for writing and a truncation by name. The kernel's own check omits
 // the files that a fanotify group such as the read gate watches (exe_file_deny_write_access).
-func (s *server) checkNotRunning(target *node) error {
+func (s *server) checkNotRunning(inode uint64) error {
 	// The count alone proves nothing, because a RELEASE can arrive after the program's parent has continued.
-	if s.executions.hasInode(target.Inode) && caller.IsProgramRunning(s.connection.GetDevice(), target.Inode) {
-		return fmt.Errorf("inode %#x is a running program: %w", target.Inode, syscall.ETXTBSY)
+	if s.executions.hasInode(inode) && caller.IsProgramRunning(s.connection.GetDevice(), inode) {
+		return fmt.Errorf("inode %#x is a running program: %w", inode, syscall.ETXTBSY)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
 		if input.Flags&unix.O_ACCMODE != unix.O_RDONLY {
-			if err := s.checkNotRunning(target); err != nil {
+			if err := s.checkNotRunning(target.Inode); err != nil {
 				return err
 			}
 		}

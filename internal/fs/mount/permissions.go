@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -137,22 +136,4 @@ func getPermissions(descriptor, flags int) (permissions, error) {
 	var status unix.Statx_t
 	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|flags, unix.STATX_TYPE|unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID, &status)
 	return permissions{mode: uint32(status.Mode), userID: status.Uid, groupID: status.Gid}, err
-}
-
-// openCreatedElsewhere opens inode for a CREATE request that has found its name taken, of which the kernel
-// has checked only the directory. On ESTALE the kernel starts over, and then checks the file itself.
-func (s *server) openCreatedElsewhere(ctx context.Context, input *fuse.CreateIn, parent *node, inode uint64) (*fs.File, *fs.Attributes, error) {
-	if parent.permissions.last.Load().mode&unix.S_ISVTX != 0 {
-		// fs.protected_regular may forbid the open.
-		if attributes, err := s.fileSystem.GetAttributes(ctx, inode); err != nil {
-			return nil, nil, err
-		} else if attributes.UserID != input.Uid {
-			return nil, nil, fs.ErrLookupRequired
-		}
-	}
-	file, attributes, err := s.fileSystem.OpenFile(ctx, getUncheckedCredentials(&input.InHeader), inode, int(input.Flags))
-	if errors.Is(err, syscall.EACCES) {
-		err = fs.ErrLookupRequired
-	}
-	return file, attributes, err
 }

@@ -233,8 +233,13 @@ func (c *Cache) CompleteUpdate(ctx context.Context, threadID uint32, version fs.
 
 // refreshOtherNodes follows a change through this node. Each name of a file, and each appender, has its own node.
 func (c *Cache) refreshOtherNodes(ctx context.Context) error {
-	for _, other := range c.table.config.FileSystem.ListCaches(c.inode) {
-		if other == c || c.table.config.Mappings.HasCache(other) {
+	return c.table.RefreshNodes(ctx, c.inode, c)
+}
+
+// RefreshNodes follows a change of inode by this mount. It skips the cache changed, which may be nil.
+func (t *Table) RefreshNodes(ctx context.Context, inode uint64, changed *Cache) error {
+	for _, other := range t.config.FileSystem.ListCaches(inode) {
+		if other == changed || t.config.Mappings.HasCache(other) {
 			continue
 		}
 		if err := other.Refresh(ctx, fs.ContentVersion{}); err != nil {
