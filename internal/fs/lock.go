@@ -41,7 +41,7 @@ type Lock struct {
 	// MappingID, if not 0, identifies this client's copy of the file that the owner uses as shared memory.
 	// A record lock then fails with ENOLCK while the users of another copy have any.
 	MappingID uint64
-	// IsMappingPending reports that the owner has no such mapping yet, but can make one unseen. It then
+	// IsMappingPending reports that the owner has no writable mapping yet, but can map the file unseen. It then
 	// only cannot share a lock with the users of another copy, as programs do before they map their shared memory.
 	IsMappingPending bool
 	// IsAttachment reports that the owner may use that mapping without another lock call. See sharedmemory.go.
@@ -293,7 +293,7 @@ func (a *attempt) updateLockTable(inode uint64, change func(locktable.Table) (lo
 		return nil, 0, err
 	}
 	table, err := change(oldTable)
-	if table = table.RemoveUnusedClaim(); err == nil && !slices.Equal(table, oldTable) {
+	if table = table.RemoveUnusedClaims(); err == nil && !slices.Equal(table, oldTable) {
 		a.addMutations(buildLockTableWrite(inode, table))
 	}
 	return table, value.GetTimestamp(), err

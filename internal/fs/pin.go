@@ -139,7 +139,7 @@ func (t *transactor) removePin(ctx context.Context, sessionID, inode uint64) err
 	_, err := t.runTransaction(ctx, inode, func(a *attempt) error {
 		a.addMutations(kvclient.Delete(inode, schema.PinKey(sessionID)), kvclient.Delete(inode, schema.SubscriberKey(sessionID)), buildPinChangeNotice(inode))
 		_, _, err := a.updateLockTable(inode, func(table locktable.Table) (locktable.Table, error) {
-			return table.RemoveOwners(func(owner locktable.Owner) bool { return owner.SessionID == sessionID }), nil
+			return table.RemoveSession(sessionID), nil
 		})
 		return err
 	})

@@ -68,3 +68,36 @@ func TestLostAttachmentDropsAndRefusesPagesUntilItsFileIsClosed(t *testing.T) {
 		require.NoError(t, other.AdmitPageRead(t.Context(), pageCache))
 	})
 }
+
+// A program repairs its shared memory only if it finds no lock of another user.
+func TestSharedMemoryOfDeadClientIsRefusedUntilItsReadersClose(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		clients, ctx := cluster.openClients(4), t.Context()
+		clients[0].writeFile("index", []byte{0})
+		lockByte := func(file *fs.File, offset int64, isMapped bool) error {
+			lock := makeRecordLock(fs.LockRead, 1, offset, offset)
+			lock.MappingID, lock.IsMappingPending = 1, !isMapped
+			return file.SetLock(ctx, lock, false)
+		}
+		readers, successor := []*fs.File{clients[1].openFile("index"), clients[2].openFile("index")}, clients[3].openFile("index")
+		for _, reader := range readers {
+			require.NoError(t, lockByte(reader, 128, false))
+		}
+		require.NoError(t, lockByte(clients[0].openFile("index"), 128, true))
+		require.NoError(t, lockByte(clients[0].openFile("index"), 120, true))
+		cluster.Network.Isolate(clients[0].process.Name)
+		cluster.WaitUntil("the locks are released", func() bool {
+			conflict, err := successor.FindConflictingLock(ctx, makeRecordLock(fs.LockWrite, 1, 120, 120))
+			return err == nil && conflict == nil
+		})
+
+		for _, reader := range readers {
+			require.ErrorIs(t, lockByte(reader, 124, false), syscall.ENOLCK)
+			require.ErrorIs(t, lockByte(reader, 124, true), syscall.ENOLCK)
+			require.ErrorIs(t, lockByte(successor, 128, false), syscall.ENOLCK)
+			require.ErrorIs(t, lockByte(successor, 120, true), syscall.ENOLCK)
+			require.NoError(t, reader.Close(ctx))
+		}
+		require.NoError(t, lockByte(successor, 128, true))
+	})
+}

@@ -58,11 +58,12 @@ func TestFirstFaultAfterASharedLockClaimsTheMapping(t *testing.T) {
 		firstPath, secondPath := mounts.getPaths("file")
 		createSharedFile(t, firstPath, 1)
 		first, second := attachFile(t, firstPath, 1), attachFile(t, secondPath, 1)
+		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_RDLCK, 1, 1))
 
 		require.NoError(t, loadFromNewMapping(t, first, writableProtection))
 		require.ErrorIs(t, getError(lockAfterConflict(t, secondPath, 1)), unix.ENOLCK)
 		require.ErrorIs(t, loadFromNewMapping(t, second, writableProtection), unix.EFAULT)
-		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_RDLCK, 1, 1))
+		require.ErrorIs(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_RDLCK, 2, 1), unix.ENOLCK)
 		require.ErrorIs(t, loadFromNewMapping(t, second, unix.PROT_READ), unix.EFAULT)
 		require.ErrorIs(t, loadFromNewMapping(t, openFile(t, secondPath, unix.O_RDONLY), unix.PROT_READ), unix.EFAULT)
 		require.ErrorIs(t, loadFromNewMapping(t, second, writableProtection), unix.EFAULT)
@@ -235,5 +236,23 @@ func TestLostLockOfSharedMemoryFailsWritesToTheDatabase(t *testing.T) {
 		require.ErrorIs(t, unix.Truncate(mounts[0]+"/data", 0), unix.EIO)
 		requireContent(t, mounts[1]+"/data", []byte("old"))
 		writeAt(t, output, []byte("error"), 0)
+	})
+}
+
+// SQLite's reader without write permission shares a lock of the index, and takes another for each transaction.
+func TestReaderThatPrecedesTheClaimGetsNoFurtherLock(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		writerPath, readerPath := mounts.getPaths("index")
+		writeFile(t, writerPath, []byte{0})
+		reader := openFile(t, readerPath, unix.O_RDONLY)
+		require.NoError(t, setRecordLock(reader, unix.F_OFD_SETLK, unix.F_RDLCK, 128, 1))
+		writer, mapping := mapForWriting(t, writerPath, 1)
+		mapping[0] = 1
+		require.NoError(t, setRecordLock(writer, unix.F_OFD_SETLK, unix.F_RDLCK, 128, 1))
+
+		require.ErrorIs(t, setRecordLock(reader, unix.F_OFD_SETLK, unix.F_RDLCK, 124, 1), unix.ENOLCK)
+		require.NoError(t, setRecordLock(writer, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0))
+		require.NoError(t, setRecordLock(reader, unix.F_OFD_SETLK, unix.F_RDLCK, 124, 1))
 	})
 }

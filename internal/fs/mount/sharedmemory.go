@@ -39,8 +39,8 @@ func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandl
 	}
 	if s.isUsedAsSharedMemory(threadID, handle) {
 		lock.MappingID = handle.node.Inode
-	} else if handle.flags&unix.O_ACCMODE == unix.O_RDWR && handle.mapping != nil {
-		// mmap sends no request, and a page fault can only fail with SIGBUS.
+	} else if accessMode := handle.flags & unix.O_ACCMODE; accessMode == unix.O_RDONLY || accessMode == unix.O_RDWR && handle.mapping != nil {
+		// mmap sends no request, and a page fault can only fail with SIGBUS. Even a reader would see the stores out of order.
 		lock.MappingID, lock.IsMappingPending = handle.node.Inode, true
 	}
 	lock.IsAttachment = handle.attachment.isAttachment(lock)

@@ -180,7 +180,9 @@ func TestSharedLockOfWritableMappingRefusesDescriptorThatCanBeMapped(t *testing.
 		require.NoError(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
 
 		require.ErrorIs(t, lockByte(secondPath, unix.O_RDWR, 0), unix.ENOLCK)
-		require.NoError(t, lockByte(secondPath, unix.O_RDONLY, 0))
+		require.ErrorIs(t, lockByte(secondPath, unix.O_RDONLY, 0), unix.ENOLCK)
+		require.NoError(t, lockByte(secondPath, unix.O_RDONLY, 2))
+		require.NoError(t, lockByte(firstPath, unix.O_RDONLY, 0))
 		require.NoError(t, lockByte(secondPath, unix.O_RDWR, 1))
 		require.NoError(t, lockByte(firstPath, unix.O_RDWR, 0))
 	})
