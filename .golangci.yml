@@ -232,7 +232,10 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/treecopy, desc: only commands use it }
             - { pkg: github.com/nereidfs/nereid/internal/fs/snapshotdiff, desc: only commands use it }
-            - { pkg: github.com/nereidfs/nereid/internal/fs/mountedpath, desc: only commands use it }
+        fs-mounted-path:
+          files: ["**/internal/fs/**", "!**/internal/fs/treecopy/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mountedpath, desc: only commands and treecopy use it }
         mount-level-3:
           files: ["**/internal/fs/mount/*/**", "!$test"]
           deny:

@@ -32,6 +32,8 @@ type File struct {
 	reader      *content.Reader
 	writer      *content.Writer
 	isClosed    atomic.Bool
+	// isRetained reports that a transaction has given the orphan record of the file a retention.
+	isRetained atomic.Bool
 	// fenceSessionID, if not nil, replaces the session of the file's own locks. See fenceByHolders.
 	fenceSessionID *uint64
 	// opener is nil unless SetOpener has found that its locks can fence the file.
@@ -66,6 +68,7 @@ func (file *File) Close(ctx context.Context) error {
 	}
 	defer file.fileSystem.openTable.removeHandle(file.open)
 	file.removeOpener()
+	file.endRetention()
 	_ = file.Flush(ctx) // The file is closed.
 	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file })
 }

@@ -34,9 +34,14 @@ type Import struct {
 type Replacement struct {
 	// MaxModifyTime, if not nil, makes the call fail with EEXIST if the file was modified later.
 	MaxModifyTime *time.Time
+	// IsForbidden makes the call fail with EEXIST for every file, and KeepsRegularFile for a regular one.
+	IsForbidden, KeepsRegularFile bool
 }
 
 func (a *attempt) checkReplacement(credentials Credentials, entry locatedEntry, replacement Replacement) error {
+	if entry.exists() && (replacement.IsForbidden || replacement.KeepsRegularFile && entry.Type == syscall.S_IFREG) {
+		return entry.newError(syscall.EEXIST)
+	}
 	if err := a.checkReplaceable(credentials, entry, false); err != nil || !entry.exists() || replacement.MaxModifyTime == nil {
 		return err
 	}
@@ -135,9 +140,16 @@ func (i Import) countDataBytes() (byteCount int) {
 	return byteCount
 }
 
-func (i Import) validate(credentials Credentials) error {
-	if modifyTime := i.Attributes.ModifyTime; !time.Unix(0, modifyTime.UnixNano()).Equal(modifyTime) {
+func validateModifyTime(modifyTime time.Time) error {
+	if !time.Unix(0, modifyTime.UnixNano()).Equal(modifyTime) {
 		return fmt.Errorf("modification time %v is outside the years 1678 to 2262: %w", modifyTime, syscall.ERANGE)
+	}
+	return nil
+}
+
+func (i Import) validate(credentials Credentials) error {
+	if err := validateModifyTime(i.Attributes.ModifyTime); err != nil {
+		return err
 	}
 	if len(i.Xattrs) > MaxXattrCount {
 		return fmt.Errorf("%d extended attributes exceed %d: %w", len(i.Xattrs), MaxXattrCount, syscall.E2BIG)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,9 +35,8 @@ type Transaction struct {
 	ownsFile bool
 	// destination is nil unless file is unnamed and gets a name at Commit.
 	destination *destination
-	// isRetained reports that the orphan record of file has a retention.
-	isRetained atomic.Bool
-	usage      stagedUsage
+	conditions  commitConditions
+	usage       stagedUsage
 	// processIDs holds the arguments of FenceByProcess. processMutex guards it.
 	processIDs   []uint32
 	processMutex sync.Mutex
@@ -53,12 +51,23 @@ type destination struct {
 }
 
 // Begin starts a transaction on the file, which must stay open until it ends.
-func (file *File) Begin(_ context.Context, credentials Credentials) (*Transaction, error) {
+//
+// An unnamed file that may get a name outlasts an isolation from then on, as the transaction does.
+func (file *File) Begin(ctx context.Context, credentials Credentials) (*Transaction, error) {
 	if err := file.checkWritable(); err != nil {
 		return nil, err
 	}
+	if f := file.fileSystem; f.openTable.isLinkable(file.GetInode()) && !file.isRetained.Load() {
+		if _, err := f.kv.CommitIdempotent(ctx, buildOrphanRecord(file.GetInode(), f.getRetention()).WithGuards(kvclient.Exists())); err != nil {
+			return nil, err
+		}
+		file.isRetained.Store(true)
+	}
 	return file.newTransaction(credentials), nil
 }
+
+// getRetention returns the time for which the unnamed file of a transaction is kept without a session.
+func (f *FileSystem) getRetention() time.Duration { return f.GetStoreTimeout() + sessionRenewalMargin }
 
 func (file *File) newTransaction(credentials Credentials) *Transaction {
 	return &Transaction{
@@ -85,14 +94,14 @@ func (f *FileSystem) BeginWrite(ctx context.Context, credentials Credentials, pa
 		file, _, err = f.OpenFile(ctx, credentials, walk.inode, syscall.O_WRONLY)
 	default:
 		target = &destination{path: path, parent: walk.parent, name: walk.name, mode: mode, replaces: replaces}
-		file, _, err = f.createUnnamed(ctx, credentials, walk.parent, syscall.O_RDWR, mode, f.GetStoreTimeout()+sessionRenewalMargin)
+		file, _, err = f.createUnnamed(ctx, credentials, walk.parent, syscall.O_RDWR, mode, f.getRetention())
 	}
 	if err != nil {
 		return nil, err
 	}
 	transaction := file.newTransaction(credentials)
 	transaction.ownsFile, transaction.destination = true, target
-	transaction.isRetained.Store(target != nil)
+	file.isRetained.Store(target != nil)
 	return transaction, nil
 }
 
@@ -161,17 +170,16 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		}
 		operations = append(operations, removal...)
 	}
+	operations, convertConditionError := t.conditions.appendOperations(operations, t.file.GetInode())
 	result, err := t.content.Commit(ctx, operations...)
 	if err == nil && result == nil {
 		err = fencedFile.checkFence(ctx)
 	}
 	if err != nil || t.destination == nil {
-		return convertFenceError(err, 0)
+		return convertFenceError(convertConditionError(err), 0)
 	}
 	_, err = t.file.fileSystem.linkInode(ctx, t.credentials, t.file.GetInode(), t.destination.parent, t.destination.name, t.destination.replaces, Replacement{})
-	if err == nil {
-		t.isRetained.Store(false)
-	} else if errors.Is(err, syscall.EEXIST) {
+	if errors.Is(err, syscall.EEXIST) {
 		return t.replayOnDestination(ctx)
 	}
 	return err
@@ -184,11 +192,15 @@ func (t *Transaction) Fail(cause error) { t.content.Fail(cause) }
 // Abort discards the transaction, unless it has committed.
 func (t *Transaction) Abort() {
 	t.content.Abort()
-	if t.isRetained.Swap(false) {
-		t.file.fileSystem.kv.CommitInBackground(buildRetentionEnd(t.file.GetInode()))
-	}
 	if t.ownsFile {
 		_ = t.file.Close(context.Background()) // The file has no lock, so only a second Close fails.
+	}
+}
+
+// endRetention precedes the removal of the handle of file. A link has ended the retention itself.
+func (file *File) endRetention() {
+	if file.isRetained.Load() && file.fileSystem.openTable.isLinkable(file.GetInode()) {
+		file.fileSystem.kv.CommitInBackground(buildRetentionEnd(file.GetInode()))
 	}
 }
 
@@ -205,6 +217,9 @@ func (t *Transaction) replayOnDestination(ctx context.Context) error {
 		return err
 	}
 	defer replay.Abort()
+	if err := t.conditions.copyMaxSize(ctx, replay); err != nil {
+		return err
+	}
 	effect := t.content.GetEffect()
 	for _, size := range effect.Sizes {
 		if err := replay.Truncate(ctx, size); err != nil {

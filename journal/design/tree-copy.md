@@ -34,7 +34,7 @@ A tester ran the documented undelete while users changed the tree.
 - **An incomplete directory has the mode 1700.** `--update` undid a user's `chmod 700`. Keeping the metadata of every newer directory would leave those of a killed copy private for ever, so they need a mark.
 - **An inode with several names is never edited.** Its other names can be outside the destination. The cost is a new copy after a `chmod` of such a source.
 - **A shard reuses no inode that another shard could reuse for a different source (T224).** Each shard lists every name, so it sees the conflict without communication, and makes a second pass if it saw it too late. Sharding by size and modification time would need no second pass, but a file that changed between two shards could then belong to none.
-- **`--update` removes the readers that the source lacks.** Keeping the whole mode restored private files into a directory that a user had recreated with 755. A directory that is restored from its own snapshot keeps its mode.
+- **`--update` removes the readers that the source lacks.** Keeping the whole mode restored private files into a directory that a user had recreated with 755. A directory that is restored from a snapshot of the destination [keeps its mode](../bugs/u12-undelete-destroys-live-entries.md).
 - **A local file is checked after its displacement.** A check before `rename` lost the changes between the two. After `RENAME_EXCHANGE`, nobody can open the file by its name, so a read lease (no writer) and then its time decide for good. The temporary name carries the time limit, because the repeated copy would otherwise delete a changed file that a killed one had displaced. A write lease held across `rename` was rejected: it does not stop a rename onto the name, and blocks the file's users. On NFS, moving the file aside first would lose nothing, but an appender could then create a new, empty one.
 - **Where that check is impossible, the path fails without effect.** That is without `RENAME_EXCHANGE`, or without a lease. A hard link that keeps the displaced file would reveal a write in place, but not a rename onto the name. Neither that nor moving the file aside reveals a writer on another NFS client. A new file gets its name there by `link`, because `rename` after a check could replace one that had just appeared.
 - **`--update` refuses another user's directory (T225).** A `chown`, as without the flag, would lock that user out of the newer files that the flag keeps.

@@ -32,7 +32,8 @@ func (s *server) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, argumen
 	if input.Cmd == IoctlWaitForEntry && input.Flags&fuse.IOCTL_DIR != 0 {
 		return s.waitForEntry(interrupted, &input.InHeader, argument)
 	}
-	isKnown := input.Cmd >= IoctlBegin && input.Cmd <= IoctlAbort || input.Cmd == IoctlCommitBytes
+	isKnown := input.Cmd >= IoctlBegin && input.Cmd <= IoctlAbort || input.Cmd == IoctlCommitBytes ||
+		input.Cmd == IoctlRequireMaxSize || input.Cmd == IoctlChangeMetadata
 	if !isKnown || input.Flags&fuse.IOCTL_DIR != 0 {
 		return fuse.Status(syscall.ENOTTY)
 	}
@@ -44,6 +45,8 @@ func (s *server) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, argumen
 			return s.commitTransaction(ctx, &input.InHeader, handle, nil)
 		case IoctlCommitBytes:
 			return s.commitTransaction(ctx, &input.InHeader, handle, new(binary.NativeEndian.Uint64(argument)))
+		case IoctlRequireMaxSize, IoctlChangeMetadata:
+			return s.addCommitCondition(ctx, input, handle, argument)
 		default:
 			return handle.transfers.AbortTransaction()
 		}

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"encoding/binary"
 	"strings"
 	"syscall"
 
@@ -32,6 +33,13 @@ func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string,
 		return s.getACL(header, name, destination)
 	}
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
+		if name == fs.OriginXattrName {
+			attributes, err := s.fileSystem.GetAttributes(ctx, target.Inode)
+			if err != nil {
+				return nil, err
+			}
+			return binary.Append(nil, binary.NativeEndian, attributes.GetOrigin(false))
+		}
 		value, err := s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.Inode, name)
 		if name == capabilityName && len(destination) == 0 && fs.GetErrno(err) != syscall.EIO {
 			s.prepareTruncation(ctx, header.Pid, target)

@@ -13,19 +13,26 @@ import (
 // writeLength is the chunk size. A pipe supplies 64 KiB at a time, and each write is a FUSE request.
 const writeLength = 4 << 20
 
-// WriteFile writes input to the file at path from offset, as one transaction. A new file appears only with all its bytes.
-func WriteFile(path string, input io.Reader, offset int64) error {
+// Placement says where the input of WriteFile goes.
+type Placement struct {
+	Offset int64
+	// CoversFile makes the write fail with ERANGE if the file is longer than the end of the input.
+	CoversFile bool
+}
+
+// WriteFile writes input to the file at path, as one transaction. A new file appears only with all its bytes.
+func WriteFile(path string, input io.Reader, placement Placement) error {
 	existing, err := openForWriting(path)
 	if errors.Is(err, unix.ENOENT) && !os.IsPathSeparator(path[len(path)-1]) {
-		return createFile(followSymlinks(path), input, offset)
+		return createFile(followSymlinks(path), input, placement)
 	} else if err != nil {
 		return err
 	}
 	defer existing.Close()
-	return writeTransaction(existing, input, offset)
+	return writeTransaction(existing, input, placement)
 }
 
-func createFile(path string, input io.Reader, offset int64) error {
+func createFile(path string, input io.Reader, placement Placement) error {
 	directoryPath, _ := splitPath(path)
 	descriptor, err := unix.Open(directoryPath, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o666)
 	if err != nil {
@@ -33,7 +40,7 @@ func createFile(path string, input io.Reader, offset int64) error {
 	}
 	unnamed := os.NewFile(uintptr(descriptor), path)
 	defer unnamed.Close()
-	if err := writeTransaction(unnamed, input, offset); err != nil {
+	if err := writeTransaction(unnamed, input, Placement{Offset: placement.Offset}); err != nil {
 		return err
 	}
 	switch err := unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", descriptor), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); {
@@ -43,24 +50,30 @@ func createFile(path string, input io.Reader, offset int64) error {
 		return &os.PathError{Op: "link", Path: path, Err: err}
 	}
 	// Another process has created the file meanwhile.
-	if _, err := unnamed.Seek(offset, io.SeekStart); err != nil {
+	if _, err := unnamed.Seek(placement.Offset, io.SeekStart); err != nil {
 		return err
 	}
-	return WriteFile(path, unnamed, offset)
+	return WriteFile(path, unnamed, placement)
 }
 
 // writeTransaction leaves the abort after an error to the close of file.
-func writeTransaction(file *os.File, input io.Reader, offset int64) error {
+func writeTransaction(file *os.File, input io.Reader, placement Placement) error {
 	transaction, err := beginTransaction(file)
 	if err != nil {
 		return err
 	}
-	output := bufio.NewWriterSize(io.NewOffsetWriter(file, offset), writeLength)
-	if _, err := output.ReadFrom(input); err != nil {
+	output := bufio.NewWriterSize(io.NewOffsetWriter(file, placement.Offset), writeLength)
+	length, err := output.ReadFrom(input)
+	if err != nil {
 		return err
 	}
 	if err := output.Flush(); err != nil {
 		return err
+	}
+	if placement.CoversFile {
+		if err := transaction.requireMaxSize(placement.Offset + length); err != nil {
+			return err
+		}
 	}
 	return transaction.Commit()
 }

@@ -3,6 +3,8 @@ package treecopy
 import (
 	"context"
 	"errors"
+	"path"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +25,8 @@ func (c Cluster) OpenSource(ctx context.Context, path string) (Location, error) 
 		return Location{}, err
 	}
 	// The methods that take an entry need only its inode.
-	location := Location{parent: liveDirectory{Cluster: c}, resolved: &entry{Attributes: attributes}}
+	location := c.newLocation(path, 0, "")
+	location.resolved = &entry{Attributes: attributes}
 	if snapshot != nil {
 		location.parent = snapshotDirectory{snapshot: snapshot, credentials: c.Credentials}
 	}
@@ -42,10 +45,24 @@ func (c Cluster) OpenDestination(ctx context.Context, path string) (Location, er
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return Location{}, err
 	case err == nil && attributes.IsDirectory():
-		return Location{parent: liveDirectory{c, attributes.Inode}, name: "."}, nil
+		return c.newLocation(path, attributes.Inode, "."), nil
 	}
 	parent, name, err := c.FileSystem.ResolveParent(ctx, c.Credentials, path)
-	return Location{parent: liveDirectory{c, parent}, name: name}, err
+	return c.newLocation(path, parent, name), err
+}
+
+func (c Cluster) newLocation(locationPath string, parent uint64, name string) Location {
+	return Location{parent: liveDirectory{c, parent}, name: name, path: path.Clean(locationPath), getAncestorOrigin: func(ctx context.Context, level int) (fs.Origin, error) {
+		ancestorPath := locationPath
+		if level > 0 {
+			ancestorPath = path.Join(locationPath, strings.Repeat("../", level))
+		}
+		snapshot, attributes, err := c.FileSystem.ResolveSnapshotPath(ctx, c.Credentials, ancestorPath, true)
+		if err != nil {
+			return fs.Origin{}, err
+		}
+		return attributes.GetOrigin(snapshot != nil), nil
+	}}
 }
 
 // metadataReader is what fs.FileSystem and fs.Snapshot share.
@@ -74,7 +91,11 @@ type clusterInode struct {
 	reader      metadataReader
 	credentials fs.Credentials
 	number      uint64
+	// listed is the origin at the time of the listing, which spares a request.
+	listed fs.Origin
 }
+
+func (i clusterInode) getOrigin(context.Context) (fs.Origin, error) { return i.listed, nil }
 
 func (i clusterInode) getAttributes(ctx context.Context) (*fs.Attributes, error) {
 	return i.reader.GetAttributes(ctx, i.number)
@@ -149,7 +170,9 @@ func (d liveDirectory) openDirectory(_ context.Context, child *entry) (directory
 }
 
 func (d liveDirectory) openInode(_ context.Context, child *entry) (inode, error) {
-	return d.newInode(child.Inode), nil
+	opened := d.newInode(child.Inode)
+	opened.listed = child.GetOrigin(false)
+	return opened, nil
 }
 
 func (d liveDirectory) openFile(ctx context.Context, child *entry) (file, error) {

@@ -3,6 +3,7 @@ package treecopy
 import (
 	"bytes"
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -55,7 +56,7 @@ func (d liveDirectory) createLargeFile(ctx context.Context, target targetName, e
 	if err := expected.applyTo(ctx, d.newInode(attributes.Inode)); err != nil {
 		return nil, err
 	}
-	created := &entry{name: target.name, Attributes: attributes}
+	created := (&entry{name: target.name, Attributes: attributes}).withMetadata(expected)
 	return created, target.changeParent(func() error { return d.createLink(ctx, target, created, "") })
 }
 
@@ -87,6 +88,37 @@ func (c Cluster) fillFile(ctx context.Context, output *fs.File, size int64, writ
 	return transaction.Commit(ctx)
 }
 
+func (d liveDirectory) beginOverwrite(ctx context.Context, child *entry) (transaction, error) {
+	output, _, err := d.FileSystem.OpenFile(ctx, d.Credentials, child.Inode, syscall.O_WRONLY)
+	if err != nil {
+		return nil, err
+	}
+	begun, err := output.Begin(ctx, d.Credentials)
+	if err != nil {
+		return nil, errors.Join(err, output.Close(ctx))
+	}
+	return liveTransaction{begun, output, d.Credentials}, nil
+}
+
+// liveTransaction implements transaction.
+type liveTransaction struct {
+	*fs.Transaction
+	file        *fs.File
+	credentials fs.Credentials
+}
+
+func (t liveTransaction) commit(ctx context.Context, change fs.MetadataChange) error {
+	if err := t.ChangeMetadata(ctx, t.credentials, change); err != nil {
+		return err
+	}
+	return t.Commit(ctx)
+}
+
+func (t liveTransaction) abort() {
+	t.Abort()
+	_ = t.file.Close(context.Background()) // The file has no lock, so only a second Close fails.
+}
+
 func (d liveDirectory) createLink(ctx context.Context, target targetName, original *entry, _ string) error {
 	return d.FileSystem.LinkReplacing(ctx, d.Credentials, original.Inode, d.number, target.name, target.replacement)
 }
@@ -102,7 +134,7 @@ type liveInode struct {
 }
 
 func (c Cluster) newInode(number uint64) liveInode {
-	return liveInode{clusterInode{c.FileSystem, c.Credentials, number}, c.FileSystem}
+	return liveInode{clusterInode{reader: c.FileSystem, credentials: c.Credentials, number: number}, c.FileSystem}
 }
 
 func (i liveInode) setAttributes(ctx context.Context, changes fs.AttributeChanges) error {
@@ -116,4 +148,8 @@ func (i liveInode) setXattr(ctx context.Context, name, value string) error {
 
 func (i liveInode) removeXattr(ctx context.Context, name string) error {
 	return i.fileSystem.RemoveXattr(ctx, i.credentials, i.number, name)
+}
+
+func (i liveInode) setImmutable(ctx context.Context) error {
+	return i.fileSystem.SetImmutable(ctx, i.credentials, i.number, true)
 }

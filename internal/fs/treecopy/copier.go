@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 // MaxJobCount bounds Options.JobCount, because each job has a buffer and some descriptors.
@@ -26,7 +25,8 @@ type Options struct {
 	JobCount int
 	// The copy has only the files of shard ShardIndex, which is below ShardCount.
 	ShardIndex, ShardCount int
-	// KeepsNewer leaves each destination file that was modified later than its source, and the metadata of each complete entry.
+	// KeepsNewer changes only the destination files that are strictly older than their source, and leaves the metadata of each complete directory.
+	// From a snapshot of the destination, it changes no existing entry.
 	KeepsNewer bool
 	// Verifies compares the bytes of each file with its source, also the bytes of a file that seems complete.
 	Verifies bool
@@ -65,9 +65,17 @@ type copier struct {
 	filter   xattrFilter
 	// A directory that gets no slot is copied by the goroutine of its parent.
 	fileSlots, directorySlots *semaphore.Weighted
-	// originals maps the fileID of each source file with unvisited names to its *original.
+	// originals maps the sourceID of each source file with unvisited names to its *original.
 	originals   sync.Map
 	reusedFiles reuseTable
+	survey      linkSurvey
+	// immutableFiles holds the files with several names that become immutable at the end.
+	immutableFiles sync.Map
+	// root is the task of the whole copy, and sourceOrigin describes its source.
+	root         task
+	sourceOrigin fs.Origin
+	// isSourceInMount and isDestinationInMount report that the errors of a side are those of system calls on Nereid.
+	isSourceInMount, isDestinationInMount bool
 	// destinationRoot is set before any other directory is copied.
 	destinationRoot *entry
 	abort           context.CancelCauseFunc
@@ -85,26 +93,69 @@ func Copy(ctx context.Context, source, destination Location, options Options, pr
 		reusedFiles: reuseTable{claimsByDestination: map[fileID]reuseClaim{}},
 		fileSlots:   semaphore.NewWeighted(int64(options.JobCount)), directorySlots: semaphore.NewWeighted(int64(options.JobCount)),
 	}
-	root := task{path: ".", sourceParent: source.parent, destinationParent: destination.parent.(writableDirectory), targetName: targetName{name: destination.name}}
-	var err error
-	if root.source, err = source.findEntry(ctx); err != nil {
+	c.root = task{path: ".", sourceParent: source.parent, destinationParent: destination.parent.(writableDirectory), targetName: targetName{name: destination.name}}
+	if err := c.inspectRoots(ctx, source, destination); err != nil {
 		return err
 	}
-	if root.existing, err = destination.findEntry(ctx); err != nil && !errors.Is(err, syscall.ENOENT) {
+	if err := c.copyRoot(ctx, destination); err != nil {
 		return err
 	}
-	if root.source.IsDirectory() {
-		c.recordResult(ctx, root, c.copyTree(ctx, root))
-	} else if c.isInShard(root) {
-		c.recordResult(ctx, root, c.copyName(ctx, root))
+	c.setDeferredFlags(ctx)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
-	if err := errors.Join(context.Cause(ctx), root.destinationParent.syncFilesystem()); err != nil {
+	if c.isSourceInMount && c.sourceOrigin.IsInSnapshot { // A listing omits the names that the deletion of the snapshot has removed.
+		if _, err := source.getAncestorOrigin(ctx, 0); err != nil {
+			return fmt.Errorf("check that the snapshot still exists: %w", err)
+		}
+	}
+	if err := c.root.destinationParent.syncFilesystem(); err != nil {
 		return err
 	}
 	if failedCount := progress.FailedCount.Load(); failedCount > 0 {
 		return fmt.Errorf("the copy is incomplete, because %d of its paths failed", failedCount)
 	}
 	return nil
+}
+
+func (c *copier) inspectRoots(ctx context.Context, source, destination Location) (err error) {
+	if c.root.source, err = source.findEntry(ctx); err != nil {
+		return err
+	}
+	if c.sourceOrigin, err = getOrigin(ctx, source.parent, c.root.source); err != nil {
+		return err
+	}
+	c.isSourceInMount = source.isLocal && c.sourceOrigin.Inode != 0
+	if local, isLocal := destination.parent.(localDirectory); isLocal {
+		origin, err := localInode{local.descriptor}.getOrigin(ctx)
+		if err != nil {
+			return err
+		}
+		c.isDestinationInMount, local.isMountDestination = origin.Inode != 0, origin.Inode != 0
+	}
+	if c.KeepsNewer {
+		c.root.isRestore, err = source.isSnapshotOf(ctx, destination)
+	}
+	return err
+}
+
+// copyRoot returns only an error of the lookup of destination.
+func (c *copier) copyRoot(ctx context.Context, destination Location) (err error) {
+	root := c.root
+	for attemptCount := 1; ; attemptCount++ {
+		if root.existing, err = destination.findEntry(ctx); err != nil && !errors.Is(err, syscall.ENOENT) {
+			return err
+		}
+		if err = nil; root.source.IsDirectory() {
+			err = c.copyTree(ctx, root)
+		} else if c.isInShard(root) {
+			err = c.copyName(ctx, root)
+		}
+		if !errors.Is(err, errDestinationChanged) || attemptCount == maxNameAttemptCount {
+			c.recordResult(ctx, root, err)
+			return nil
+		}
+	}
 }
 
 // copyTree makes a second pass if the first has reused a file that another shard can reuse for a different source.
@@ -114,6 +165,7 @@ func (c *copier) copyTree(ctx context.Context, root task) error {
 	}
 	nameCount := c.progress.CopiedCount.Load() + c.progress.SkippedCount.Load()
 	c.originals.Clear()
+	root.existing = c.destinationRoot
 	err := c.copyDirectory(ctx, root)
 	c.progress.SkippedCount.Store(max(nameCount-c.progress.CopiedCount.Load(), 0))
 	return err
@@ -129,6 +181,12 @@ type task struct {
 	targetName
 	// existing is the entry of name in destinationParent, or nil.
 	existing *entry
+	// isRestore reports that Options.KeepsNewer is set, and that the source is in a snapshot of the destination.
+	isRestore bool
+	// restriction applies to the mode of a new entry. It is nil unless isRestore.
+	restriction *restriction
+	// changedNames gets name instead of a failure if the destination has changed since its listing. It is nil in the last attempt.
+	changedNames *nameList
 }
 
 // targetName is a name in a destination directory.
@@ -163,10 +221,12 @@ func (c *copier) recordResult(ctx context.Context, t task, err error) {
 	if err == nil || ctx.Err() != nil {
 		return
 	}
+	if t.changedNames != nil && (errors.Is(err, errDestinationChanged) || errors.Is(err, errNameCollision)) {
+		t.changedNames.addName(t.name)
+		return
+	}
 	c.progress.FailedCount.Add(1)
-	errno := fs.GetErrno(err)
-	isUnwritable := errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EROFS
-	if isUnwritable || errors.Is(err, kvclient.ErrUnavailable) || errors.Is(err, kvclient.ErrNamedSnapshotDeleted) {
+	if c.endsCopy(err) {
 		c.abort(fmt.Errorf("stopped at %q: %w", t.path, err))
 	} else {
 		c.ReportFailure(t.path, err)

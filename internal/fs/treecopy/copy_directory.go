@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,19 +15,23 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
+// maxNameAttemptCount bounds the attempts for a name whose destination keeps changing.
+const maxNameAttemptCount = 4
+
+var errNameCollision = errors.New("the destination takes this name for another one that it has, as a case-insensitive filesystem does")
+
 func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	if c.isDestinationRoot(t) {
 		return errors.New("the directory is the destination, and cannot be copied into itself")
 	}
-	expected, err := c.filter.readMetadata(ctx, t.sourceParent, t.source)
+	expected, err := c.readExpectedMetadata(ctx, t)
 	if err != nil {
 		return err
 	}
 	isNew := t.existing == nil
 	if isNew {
-		// Another shard may create it too.
 		if err := t.changeParent(func() error { return t.destinationParent.makeDirectory(ctx, t.name) }); errors.Is(err, syscall.EEXIST) {
-			isNew = false
+			return errDestinationChanged // Another shard creates it too.
 		} else if err != nil {
 			return fmt.Errorf("create the directory: %w", err)
 		}
@@ -39,9 +45,15 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	if c.destinationRoot == nil {
 		c.destinationRoot = t.existing
 	}
-	if isComplete := t.existing.Mode&(syscall.S_ISVTX|0o777) != incompleteDirectoryMode; c.KeepsNewer && isComplete && !isNew {
-		return c.updateEntries(ctx, t)
+	isSameDirectory, err := c.detectRestore(ctx, &t)
+	if err != nil {
+		return err
 	}
+	if isComplete := t.existing.Mode&(syscall.S_ISVTX|0o777) != incompleteDirectoryMode; isSameDirectory || c.KeepsNewer && isComplete && !isNew {
+		return c.updateEntries(ctx, t, isSameDirectory)
+	}
+	t.restriction = nil // expected has it.
+	failedCount := c.progress.FailedCount.Load()
 	if err := restrictDirectory(ctx, t); err != nil {
 		return fmt.Errorf("restrict the destination to the readers of the source: %w", err)
 	}
@@ -54,13 +66,23 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 			break
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.copyDirectoryFlag(ctx, t, expected, c.progress.FailedCount.Load() > failedCount)
 }
 
 // updateEntries is copyEntries for a directory that keeps its metadata.
-func (c *copier) updateEntries(ctx context.Context, t task) error {
-	if err := removeExcessReaders(ctx, t); err != nil {
-		return fmt.Errorf("remove the readers that the source lacks: %w", err)
+func (c *copier) updateEntries(ctx context.Context, t task, isSameDirectory bool) error {
+	switch {
+	case isSameDirectory: // Its owner has admitted its present readers.
+		t.restriction = nil
+	case t.isRestore:
+		t.restriction = computeRestriction(t)
+	default:
+		if err := removeExcessReaders(ctx, t); err != nil {
+			return fmt.Errorf("remove the readers that the source lacks: %w", err)
+		}
 	}
 	var addedBits atomic.Uint32
 	err := c.copyEntries(ctx, t, func(mode uint32) uint32 {
@@ -88,7 +110,7 @@ func changeMode(ctx context.Context, t task, computeMode func(mode uint32) uint3
 // isDestinationRoot also recognizes a directory that one side reaches through a mount, by its birth time.
 func (c *copier) isDestinationRoot(t task) bool {
 	root := c.destinationRoot
-	if _, isSnapshot := t.sourceParent.(snapshotDirectory); isSnapshot || root == nil {
+	if c.sourceOrigin.IsInSnapshot || root == nil {
 		return false
 	}
 	return root.getFileID() == t.source.getFileID() || root.Inode == t.source.Inode && root.Inode > fs.RootInode &&
@@ -97,32 +119,96 @@ func (c *copier) isDestinationRoot(t task) bool {
 
 // copyEntries returns when the tree below the directory of t is complete. A read-only directory gets the mode of computeWritableMode.
 func (c *copier) copyEntries(ctx context.Context, t task, computeWritableMode func(mode uint32) uint32) error {
-	source, sourceEntries, err := openAndList(ctx, t.sourceParent, t.source)
+	listed, err := listDirectories(ctx, t)
 	if err != nil {
-		return fmt.Errorf("list the source: %w", err)
+		return err
 	}
-	defer source.close()
-	opened, existingEntries, err := openAndList(ctx, t.destinationParent, t.existing)
-	if err != nil {
-		return fmt.Errorf("list the destination: %w", err)
-	}
-	defer opened.close()
-	template := task{sourceParent: source, destinationParent: opened.(writableDirectory)}
-	template.unlockParent = func() error { return changeMode(ctx, t, computeWritableMode) }
-	err = template.changeParent(func() error { return template.destinationParent.removeTemporaryFiles(existingEntries, sourceEntries) })
+	defer listed.close()
+	parent := targetName{unlockParent: func() error { return changeMode(ctx, t, computeWritableMode) }}
+	err = parent.changeParent(func() error {
+		return listed.destination.removeTemporaryFiles(listed.existingEntries, listed.sourceEntries)
+	})
 	if errors.As(err, &displacedFileError{}) {
 		c.recordResult(ctx, t, err)
 	} else if err != nil {
 		return err
 	}
-	var children sync.WaitGroup
-	for name, sourceEntry := range sourceEntries {
-		child := template
-		child.path, child.name, child.source, child.existing = path.Join(t.path, name), name, sourceEntry, existingEntries[name]
-		c.startTask(ctx, child, &children)
+	// A name whose destination has changed since the listing is tried again, after one new listing for all such names.
+	names := slices.Collect(maps.Keys(listed.sourceEntries))
+	for attemptCount := 1; ; attemptCount++ {
+		var children sync.WaitGroup
+		var changed nameList
+		for _, name := range names {
+			child := listed.newTask(t, name)
+			if child.unlockParent = parent.unlockParent; attemptCount < maxNameAttemptCount {
+				child.changedNames = &changed
+			}
+			if attemptCount > 1 && hasCollision(ctx, child) {
+				c.recordResult(ctx, child, errNameCollision)
+			} else {
+				c.startTask(ctx, child, &children)
+			}
+		}
+		children.Wait()
+		if names = changed.names; len(names) == 0 || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if listed.existingEntries, err = listed.destination.listEntries(ctx); err != nil {
+			return fmt.Errorf("list the destination: %w", err)
+		}
 	}
-	children.Wait()
-	return ctx.Err()
+}
+
+// hasCollision reports a name that the destination resolves but has not listed, because it takes it for another name.
+func hasCollision(ctx context.Context, t task) bool {
+	if t.existing != nil {
+		return false
+	}
+	_, err := t.destinationParent.findEntry(ctx, t.name)
+	return err == nil
+}
+
+type nameList struct {
+	mutex sync.Mutex
+	names []string
+}
+
+func (l *nameList) addName(name string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.names = append(l.names, name)
+}
+
+// listing holds both open directories of a task.
+type listing struct {
+	source                         directory
+	destination                    writableDirectory
+	sourceEntries, existingEntries map[string]*entry
+}
+
+func listDirectories(ctx context.Context, t task) (listing, error) {
+	source, sourceEntries, err := openAndList(ctx, t.sourceParent, t.source)
+	if err != nil {
+		return listing{}, fmt.Errorf("list the source: %w", markSourceError(err))
+	}
+	destination, existingEntries, err := openAndList(ctx, t.destinationParent, t.existing)
+	if err != nil {
+		source.close()
+		return listing{}, fmt.Errorf("list the destination: %w", err)
+	}
+	return listing{source, destination.(writableDirectory), sourceEntries, existingEntries}, nil
+}
+
+func (l listing) close() {
+	l.source.close()
+	l.destination.close()
+}
+
+func (l listing) newTask(parent task, name string) task {
+	return task{
+		path: path.Join(parent.path, name), targetName: targetName{name: name}, isRestore: parent.isRestore, restriction: parent.restriction,
+		sourceParent: l.source, source: l.sourceEntries[name], destinationParent: l.destination, existing: l.existingEntries[name],
+	}
 }
 
 func openAndList(ctx context.Context, parent directory, child *entry) (directory, map[string]*entry, error) {

@@ -5,71 +5,64 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"sync"
 	"syscall"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
-// original is the copy to which the other names of a file are linked.
-type original struct {
-	// mutex is held while one of the names is copied.
-	mutex sync.Mutex
-	// entry is nil until a name has succeeded.
-	entry        *entry
-	path         string
-	visitedCount uint32
-}
-
 // copyName copies an entry that is no directory.
-func (c *copier) copyName(ctx context.Context, t task) error {
+func (c *copier) copyName(ctx context.Context, t task) (err error) {
 	switch {
 	case t.existing == nil:
 	case t.existing.IsDirectory():
 		return fmt.Errorf("the destination exists: %w", syscall.EISDIR)
-	case c.KeepsNewer && t.existing.ModifyTime.After(t.source.ModifyTime):
-		c.progress.SkippedCount.Add(1)
-		return nil
+	case t.isRestore && t.existing.getType() != t.source.getType():
+		return errors.New("the destination exists, and has another type than in the snapshot")
+	case c.keepsExisting(t):
+		return c.skipName(ctx, t)
 	}
-	if c.KeepsNewer { // A newer file can have appeared since the listing.
-		t.replacement.MaxModifyTime = &t.source.ModifyTime
+	t.replacement = c.getReplacement(t)
+	if t.source.LinkCount > 1 {
+		err = c.copyLinkedName(ctx, t)
+	} else {
+		_, err = c.copyInode(ctx, t)
 	}
-	err := c.copyOrLink(ctx, t)
-	if c.KeepsNewer && errors.Is(err, syscall.EEXIST) {
-		c.progress.SkippedCount.Add(1)
-		return nil
+	if errors.Is(err, syscall.EEXIST) {
+		return errDestinationChanged
 	}
 	return err
 }
 
-func (c *copier) copyOrLink(ctx context.Context, t task) (err error) {
-	if t.source.LinkCount <= 1 {
-		_, err = c.copyInode(ctx, t)
-		return err
-	}
-	stored, _ := c.originals.LoadOrStore(t.source.getFileID(), &original{})
-	first := stored.(*original)
-	first.mutex.Lock()
-	defer first.mutex.Unlock()
-	if first.visitedCount++; first.visitedCount == t.source.LinkCount {
-		c.originals.Delete(t.source.getFileID())
-	}
-	switch {
-	case first.entry == nil:
-		first.entry, err = c.copyInode(ctx, t)
-		first.path = t.path
-	case t.existing != nil && t.existing.getFileID() == first.entry.getFileID():
-		c.progress.SkippedCount.Add(1)
-	default:
-		if err := t.changeParent(func() error { return t.destinationParent.createLink(ctx, t.targetName, first.entry, first.path) }); err != nil {
-			return fmt.Errorf("link to %q: %w", first.path, err)
+// keepsExisting reports whether Options.KeepsNewer forbids every change of t.existing.
+func (c *copier) keepsExisting(t task) bool {
+	return t.isRestore || c.KeepsNewer && !t.existing.ModifyTime.Before(t.source.ModifyTime)
+}
+
+// skipName still verifies a file that passes for a copy.
+func (c *copier) skipName(ctx context.Context, t task) error {
+	if t.existing.isCopyOf(t.source) {
+		if err := c.verifyContent(ctx, t, t.existing); err != nil {
+			return fmt.Errorf("verify a file that --update keeps: %w", err)
 		}
-		c.progress.CopiedCount.Add(1)
 	}
-	return err
+	c.progress.SkippedCount.Add(1)
+	return nil
+}
+
+// getReplacement makes the decisions that rest on the listing of the destination a condition of the change.
+func (c *copier) getReplacement(t task) fs.Replacement {
+	replacement := fs.Replacement{IsForbidden: t.existing == nil}
+	if c.KeepsNewer {
+		replacement.MaxModifyTime = new(t.source.ModifyTime.Add(-time.Nanosecond))
+		replacement.KeepsRegularFile = t.existing == nil || !t.existing.IsRegular()
+	}
+	return replacement
 }
 
 // copyInode returns the complete destination entry.
 func (c *copier) copyInode(ctx context.Context, t task) (created *entry, _ error) {
-	expected, err := c.filter.readMetadata(ctx, t.sourceParent, t.source)
+	expected, err := c.readExpectedMetadata(ctx, t)
 	if err != nil {
 		return nil, err
 	}
@@ -77,17 +70,24 @@ func (c *copier) copyInode(ctx context.Context, t task) (created *entry, _ error
 		return nil, err
 	} else if isReused {
 		c.progress.SkippedCount.Add(1)
-		return t.existing, nil
+		return t.existing, c.copyFileFlag(ctx, t, t.existing, expected)
 	}
 	var source file
 	if t.source.IsRegular() {
 		if source, err = t.sourceParent.openFile(ctx, t.source); err != nil {
-			return nil, err
+			return nil, markSourceError(err)
 		}
 		defer source.Close(ctx)
 	}
-	if err := t.changeParent(func() (err error) {
-		created, err = t.destinationParent.createEntry(ctx, t.targetName, expected, func(write writeFunction) error { return c.copyContent(ctx, t, source, write) })
+	writeContent := func(write writeFunction) error { return c.copyContent(ctx, t, source, write) }
+	if keepsInode, err := c.keepsInode(ctx, t); err != nil {
+		return nil, err
+	} else if keepsInode {
+		if created, err = c.overwriteInode(ctx, t, expected, writeContent); err != nil {
+			return nil, err
+		}
+	} else if err := t.changeParent(func() (err error) {
+		created, err = t.destinationParent.createEntry(ctx, t.targetName, expected, writeContent)
 		return err
 	}); err != nil {
 		return nil, err
@@ -95,19 +95,33 @@ func (c *copier) copyInode(ctx context.Context, t task) (created *entry, _ error
 	if err := c.verifyContent(ctx, t, created); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
+	if expected.IsImmutable {
+		if err := c.copyFileFlag(ctx, t, created, expected); err != nil {
+			return nil, err
+		}
+	}
 	c.progress.CopiedCount.Add(1)
 	return created, nil
 }
 
+// readExpectedMetadata returns what a new copy of t.source gets.
+func (c *copier) readExpectedMetadata(ctx context.Context, t task) (metadata, error) {
+	expected, err := c.filter.readMetadata(ctx, t.sourceParent, t.source)
+	if err == nil {
+		expected.Mode = t.restriction.restrictMode(t.source)
+	}
+	return expected, markSourceError(err)
+}
+
 // reuseInode reports whether the existing entry has become the copy.
 func (c *copier) reuseInode(ctx context.Context, t task, expected metadata) (bool, error) {
-	if isReusable, err := c.isReusable(ctx, t, expected); err != nil || !isReusable {
+	if t.existing == nil || t.existing.LinkCount > expected.LinkCount {
+		return false, nil
+	}
+	if isCopy, err := c.isEarlierCopy(ctx, t, expected); err != nil || !isCopy {
 		return false, err
 	}
 	if t.existing.LinkCount <= 1 {
-		if c.KeepsNewer {
-			return true, nil
-		}
 		return true, editInode(ctx, t.destinationParent, t.existing, func(ctx context.Context, destination writableInode) error {
 			// The listing does not describe this inode if its number has been reused.
 			if current, err := destination.getAttributes(ctx); err != nil {
@@ -119,27 +133,23 @@ func (c *copier) reuseInode(ctx context.Context, t task, expected metadata) (boo
 		})
 	}
 	// The other names may be outside the destination, or belong to another source file, so their metadata must not change.
-	if !c.KeepsNewer {
-		actual, err := c.filter.readMetadata(ctx, t.destinationParent, t.existing)
-		isEqual := err == nil && expected.checkAttributes(actual.Attributes) == nil && maps.Equal(actual.xattrs, expected.xattrs)
-		if !isEqual {
-			return false, err
-		}
+	actual, err := c.filter.readMetadata(ctx, t.destinationParent, t.existing)
+	if err != nil || expected.checkAttributes(actual.Attributes) != nil || !maps.Equal(actual.xattrs, expected.xattrs) {
+		return false, err
 	}
 	return c.reusedFiles.claimFile(t, false), nil
 }
 
-// isReusable reports whether the existing entry lacks at most some metadata.
-func (c *copier) isReusable(ctx context.Context, t task, expected metadata) (bool, error) {
-	existing := t.existing
-	if existing == nil || !existing.isCopyOf(t.source) || existing.LinkCount > expected.LinkCount {
+// isEarlierCopy reports whether the existing entry lacks at most some metadata.
+func (c *copier) isEarlierCopy(ctx context.Context, t task, expected metadata) (bool, error) {
+	if !t.existing.isCopyOf(t.source) {
 		return false, nil
 	}
-	if existing.IsSymlink() {
-		actual, err := c.filter.readMetadata(ctx, t.destinationParent, existing)
+	if t.existing.IsSymlink() {
+		actual, err := c.filter.readMetadata(ctx, t.destinationParent, t.existing)
 		return actual.target == expected.target, err
 	}
-	err := c.verifyContent(ctx, t, existing)
+	err := c.verifyContent(ctx, t, t.existing)
 	if errors.Is(err, errContentDiffers) {
 		return false, nil
 	}
@@ -147,19 +157,28 @@ func (c *copier) isReusable(ctx context.Context, t task, expected metadata) (boo
 }
 
 func (c *copier) copyContent(ctx context.Context, t task, source file, write writeFunction) error {
-	if err := visitData(ctx, source, t.source.Size, func(data []byte, offset int64) error {
+	var writeErr error
+	err := visitData(ctx, source, t.source.Size, func(data []byte, offset int64) error {
 		c.progress.CopiedBytes.Add(int64(len(data)))
-		return write(data, offset)
-	}); err != nil {
-		return err
+		writeErr = write(data, offset)
+		return writeErr
+	})
+	if writeErr != nil {
+		return writeErr
+	} else if err == nil {
+		err = checkSourceUnchanged(ctx, t)
 	}
+	return markSourceError(err)
+}
+
+func checkSourceUnchanged(ctx context.Context, t task) error {
 	opened, err := t.sourceParent.openInode(ctx, t.source)
 	if err != nil {
 		return err
 	}
 	defer opened.close()
 	latest, err := opened.getAttributes(ctx)
-	if err == nil && (latest.Size != t.source.Size || !latest.ChangeTime.Equal(t.source.ChangeTime)) {
+	if err == nil && !t.source.isSameVersion(latest) {
 		return errSourceChanged
 	}
 	return err
@@ -171,7 +190,7 @@ func (c *copier) verifyContent(ctx context.Context, t task, copied *entry) error
 	}
 	source, err := t.sourceParent.openFile(ctx, t.source)
 	if err != nil {
-		return err
+		return markSourceError(err)
 	}
 	defer source.Close(ctx)
 	destination, err := t.destinationParent.openFile(ctx, copied)
@@ -179,5 +198,5 @@ func (c *copier) verifyContent(ctx context.Context, t task, copied *entry) error
 		return err
 	}
 	defer destination.Close(ctx)
-	return compareContent(ctx, source, destination, t.source.Size)
+	return compareContent(ctx, markedSourceFile{source}, destination, t.source.Size)
 }

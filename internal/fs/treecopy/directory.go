@@ -35,6 +35,11 @@ func (e *entry) isCopyOf(source *entry) bool {
 	return e.getType() == source.getType() && e.UserID == source.UserID && e.Device == source.Device && e.Size == source.Size && e.ModifyTime.Equal(source.ModifyTime)
 }
 
+// isSameVersion reports whether nothing has changed the inode between e and other.
+func (e *entry) isSameVersion(other *fs.Attributes) bool {
+	return e.ChangeTime.Equal(other.ChangeTime) && e.Size == other.Size && e.Mode == other.Mode && e.ModifyTime.Equal(other.ModifyTime)
+}
+
 // directory is an open directory. Its methods take its own entries, and follow no symbolic link.
 type directory interface {
 	listEntries(ctx context.Context) (map[string]*entry, error)
@@ -52,6 +57,8 @@ type writableDirectory interface {
 	makeDirectory(ctx context.Context, name string) error
 	// createEntry atomically creates or replaces an entry. It calls writeContent only for a regular file.
 	createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (*entry, error)
+	// beginOverwrite starts a transaction on a regular file of Nereid.
+	beginOverwrite(ctx context.Context, child *entry) (transaction, error)
 	// createLink atomically makes target a link to original, which is at originalPath below the destination.
 	createLink(ctx context.Context, target targetName, original *entry, originalPath string) error
 	// removeTemporaryFiles removes the files in entries that a killed copy of the same shard has left, unless the source has them too.
@@ -67,6 +74,8 @@ type writeFunction func(data []byte, offset int64) error
 // inode reads the metadata of an entry of any type. That of a writableDirectory is a writableInode.
 type inode interface {
 	getAttributes(ctx context.Context) (*fs.Attributes, error)
+	// getOrigin returns only the immutable flag for an inode of another filesystem.
+	getOrigin(ctx context.Context) (fs.Origin, error)
 	readSymlink(ctx context.Context) (string, error)
 	listXattrs(ctx context.Context) ([]string, error)
 	getXattr(ctx context.Context, name string) ([]byte, error)
@@ -79,6 +88,15 @@ type writableInode interface {
 	setAttributes(ctx context.Context, changes fs.AttributeChanges) error
 	setXattr(ctx context.Context, name, value string) error
 	removeXattr(ctx context.Context, name string) error
+	setImmutable(ctx context.Context) error
+}
+
+// transaction has the methods of fs.Transaction. The caller must call abort, also after commit.
+type transaction interface {
+	WriteAt(ctx context.Context, data []byte, offset int64) error
+	Truncate(ctx context.Context, size int64) error
+	commit(ctx context.Context, change fs.MetadataChange) error
+	abort()
 }
 
 // file is a regular file that is open for reading. Its methods are the methods of fs.SnapshotReader.
@@ -96,6 +114,11 @@ type Location struct {
 	name   string
 	// resolved, if not nil, spares the lookup of name.
 	resolved *entry
+	isLocal  bool
+	// path is absolute, and supplies the names of the ancestors.
+	path string
+	// getAncestorOrigin describes the location itself at level 0, its directory at level 1, and so on.
+	getAncestorOrigin func(ctx context.Context, level int) (fs.Origin, error)
 }
 
 // IsDirectory reports whether the location is an existing directory.

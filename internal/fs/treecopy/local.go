@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,7 +26,21 @@ func OpenLocal(path string, shardIndex int) (Location, error) {
 		return Location{}, err
 	}
 	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1), renameInDirectory: descriptor.renameChild}
-	return Location{parent: localDirectory{parent, tree}, name: name}, nil
+	parentPath, _ := os.Readlink(parent.getPath()) // Without a name, no ancestor is compared.
+	location := Location{parent: localDirectory{parent, tree, &sync.Mutex{}}, name: name, isLocal: true, path: filepath.Join("/", parentPath, name)}
+	location.getAncestorOrigin = func(ctx context.Context, level int) (fs.Origin, error) {
+		ancestorPath := parent.getChildPath(name)
+		if name != "." && level > 0 {
+			ancestorPath, level = parent.getChildPath("."), level-1
+		}
+		ancestor, err := openDescriptor(ancestorPath+strings.Repeat("/..", level), unix.O_NOFOLLOW)
+		if err != nil {
+			return fs.Origin{}, err
+		}
+		defer ancestor.close()
+		return localInode{ancestor}.getOrigin(ctx)
+	}
+	return location, nil
 }
 
 // descriptor has O_PATH. Calls reach its inode through /proc, whatever has happened to its name.
@@ -53,9 +71,12 @@ func (d descriptor) getPath() string                 { return "/proc/self/fd/" +
 func (d descriptor) getChildPath(name string) string { return d.getPath() + "/" + name }
 func (d descriptor) close()                          { _ = unix.Close(int(d)) }
 
-// reopenFile returns a file that is open for reading. Its errors have name.
+// reopenFile returns a file that is open for reading. Its errors have name. Its reads keep the access time, if the caller may set that.
 func (d descriptor) reopenFile(name string) (*os.File, error) {
-	number, err := unix.Open(d.getPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	number, err := unix.Open(d.getPath(), unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NOATIME, 0)
+	if errors.Is(err, unix.EPERM) {
+		number, err = unix.Open(d.getPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	}
 	return os.NewFile(uintptr(number), name), os.NewSyscallError("open", err)
 }
 
@@ -70,6 +91,7 @@ func (d descriptor) findEntry(_ context.Context, name string) (*entry, error) {
 		Inode: status.Ino, Mode: uint32(status.Mode), UserID: status.Uid, GroupID: status.Gid, LinkCount: status.Nlink, Size: int64(status.Size),
 		Device:     uint32(unix.Mkdev(status.Rdev_major, status.Rdev_minor)),
 		AccessTime: decodeTime(status.Atime), ModifyTime: decodeTime(status.Mtime), ChangeTime: decodeTime(status.Ctime),
+		IsImmutable: status.Attributes&unix.STATX_ATTR_IMMUTABLE != 0,
 	}}
 	if status.Mask&unix.STATX_BTIME != 0 {
 		found.BirthTime = decodeTime(status.Btime)
@@ -99,12 +121,36 @@ type localTree struct {
 	rootPath, temporaryPrefix string
 	// renameInDirectory is a field so that a test can change a file just before its replacement.
 	renameInDirectory func(parent descriptor, oldName, newName string, flags uint) error
+	// renameMutex orders the renames of a filesystem that cannot make them exclusive.
+	renameMutex sync.Mutex
+	// isMountDestination is set before the first change. outage is then the error of the first change that has met one.
+	isMountDestination bool
+	outage             atomic.Pointer[error]
 }
 
 // localDirectory implements writableDirectory.
 type localDirectory struct {
 	descriptor
 	*localTree
+	changeMutex *sync.Mutex
+}
+
+// changeEntry runs change, for which the kernel locks d. In an outage of a mount, the calls that wait
+// for that lock time out one after another, and not even an exit ends them. They therefore wait here.
+func (d localDirectory) changeEntry(change func() error) error {
+	if !d.isMountDestination {
+		return change()
+	}
+	d.changeMutex.Lock()
+	defer d.changeMutex.Unlock()
+	if outage := d.outage.Load(); outage != nil {
+		return *outage
+	}
+	err := change()
+	if isMountOutage(err) {
+		d.outage.Store(&err)
+	}
+	return err
 }
 
 func (d localDirectory) listEntries(ctx context.Context) (map[string]*entry, error) {
@@ -127,7 +173,7 @@ func (d localDirectory) listEntries(ctx context.Context) (map[string]*entry, err
 
 func (d localDirectory) openDirectory(_ context.Context, child *entry) (directory, error) {
 	opened, err := openExpected(d.getChildPath(child.name), child)
-	return localDirectory{opened, d.localTree}, err
+	return localDirectory{opened, d.localTree, &sync.Mutex{}}, err
 }
 
 func (d localDirectory) openInode(_ context.Context, child *entry) (inode, error) {

@@ -2,6 +2,7 @@ package treecopy
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"strings"
 
@@ -19,6 +20,19 @@ func (i localInode) getAttributes(ctx context.Context) (*fs.Attributes, error) {
 		return nil, err
 	}
 	return found.Attributes, nil
+}
+
+func (i localInode) getOrigin(ctx context.Context) (origin fs.Origin, _ error) {
+	value := make([]byte, binary.Size(origin))
+	switch length, err := unix.Getxattr(i.getPath(), fs.OriginXattrName, value); {
+	case err == nil && length == len(value):
+		_, err = binary.Decode(value, binary.NativeEndian, &origin)
+		return origin, err
+	case isMountOutage(err) || errors.Is(err, unix.ESTALE):
+		return origin, err
+	}
+	attributes, err := i.getAttributes(ctx)
+	return fs.Origin{IsImmutable: err == nil && attributes.IsImmutable}, err
 }
 
 func (i localInode) readSymlink(context.Context) (string, error) { return i.readLink("") }
@@ -68,4 +82,18 @@ func (i localInode) setXattr(_ context.Context, name, value string) error {
 
 func (i localInode) removeXattr(_ context.Context, name string) error {
 	return unix.Removexattr(i.getPath(), name)
+}
+
+func (i localInode) setImmutable(context.Context) error {
+	const immutableFlag = 0x10 // FS_IMMUTABLE_FL
+	opened, err := i.reopenFile("")
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	flags, err := unix.IoctlGetUint32(int(opened.Fd()), unix.FS_IOC_GETFLAGS)
+	if err != nil {
+		return err
+	}
+	return unix.IoctlSetPointerInt(int(opened.Fd()), unix.FS_IOC_SETFLAGS, int(flags|immutableFlag))
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // contentXattrs are valid only for the bytes of their file.
-var contentXattrs = xattrFilter{"security.capability", "security.ima", "security.evm"}
+var contentXattrs = xattrFilter{capabilityXattrName, "security.ima", "security.evm"}
 
 // PendingFile is a local file under a temporary name, which takes the name of its destination at Commit.
 //

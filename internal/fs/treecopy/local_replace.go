@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
-// timeSuffixFormat appends Replacement.MaxModifyTime to a temporary name that can come to hold a displaced file.
+// timeSuffixFormat appends the modification time of the copy to a temporary name that can come to hold a displaced file.
 // The copy that follows a killed one can thus tell whether it may remove that file.
 const timeSuffixFormat = "@%d.%d"
 
@@ -36,7 +37,7 @@ func (d descriptor) renameChild(oldName, newName string, flags uint) error {
 
 func (d localDirectory) renameEntry(target targetName, oldName, newName string, flags uint) error {
 	return os.NewSyscallError("rename", target.changeParent(func() error {
-		return d.renameInDirectory(d.descriptor, oldName, newName, flags)
+		return d.changeEntry(func() error { return d.renameInDirectory(d.descriptor, oldName, newName, flags) })
 	}))
 }
 
@@ -46,31 +47,51 @@ func (d localDirectory) renameExclusively(target targetName, oldName, newName st
 	if err := d.renameEntry(target, oldName, newName, unix.RENAME_NOREPLACE); !errors.Is(err, unix.EINVAL) {
 		return err
 	}
-	if err := target.changeParent(func() error { return unix.Linkat(int(d.descriptor), oldName, int(d.descriptor), newName, 0) }); err != nil {
+	err := target.changeParent(func() error { return unix.Linkat(int(d.descriptor), oldName, int(d.descriptor), newName, 0) })
+	if err == nil {
+		return d.removeTemporaryFile(target, oldName, nil)
+	} else if errors.Is(err, unix.EEXIST) || target.replacement.MaxModifyTime != nil {
 		return os.NewSyscallError("link", err)
 	}
-	return d.removeTemporaryFile(target, oldName, nil)
+	// The filesystem has no hard links either, as exFAT. Without a condition on the time, only the names of this copy must exclude each other.
+	d.renameMutex.Lock()
+	defer d.renameMutex.Unlock()
+	if _, err := d.findEntry(context.Background(), newName); !errors.Is(err, unix.ENOENT) {
+		return cmp.Or(err, error(unix.EEXIST))
+	}
+	return d.renameEntry(target, oldName, newName, 0)
 }
 
 // replaceEntry lets create complete an entry under a temporary path, and moves it to target if target.replacement allows the move.
 func (d localDirectory) replaceEntry(target targetName, create func(temporaryPath string) error) error {
 	temporaryName := d.temporaryPrefix + rand.Text()
 	err := create(d.getChildPath(temporaryName))
-	if err == nil && target.replacement.MaxModifyTime == nil {
+	if err != nil {
+		return d.removeTemporaryFile(target, temporaryName, err)
+	}
+	switch {
+	case target.replacement.IsForbidden:
+		err = d.renameExclusively(target, temporaryName, target.name)
+	case target.replacement.MaxModifyTime == nil:
 		err = d.renameEntry(target, temporaryName, target.name, 0)
-	} else if err == nil {
+	default:
 		err = d.replaceOlderEntry(target, temporaryName)
 	}
 	if err == nil {
 		return nil
+	} else if errors.Is(err, unix.ENOENT) { // Another copy has removed the temporary file.
+		err = errDestinationChanged
 	}
 	return d.removeTemporaryFile(target, temporaryName, err)
 }
 
 // removeTemporaryFile returns result, which may be nil, unless the removal fails.
 func (d localDirectory) removeTemporaryFile(target targetName, temporaryName string, result error) error {
-	if err := target.changeParent(func() error { return unix.Unlink(d.getChildPath(temporaryName)) }); err != nil && !errors.Is(err, unix.ENOENT) {
-		if errors.Is(result, unix.EEXIST) { // The caller would take that for a success.
+	unlink := func() error { return unix.Unlink(d.getChildPath(temporaryName)) }
+	if err := target.changeParent(func() error { return d.changeEntry(unlink) }); err != nil && !errors.Is(err, unix.ENOENT) {
+		if isMountOutage(result) {
+			return result
+		} else if errors.Is(result, unix.EEXIST) { // The caller would only try again.
 			result = nil
 		}
 		return errors.Join(result, fmt.Errorf("remove temporary file %q: %w", temporaryName, err))
@@ -78,18 +99,20 @@ func (d localDirectory) removeTemporaryFile(target targetName, temporaryName str
 	return result
 }
 
+// getCopyTime returns the modification time of the source, from the condition that the destination is strictly older.
+func (t targetName) getCopyTime() time.Time { return t.replacement.MaxModifyTime.Add(time.Nanosecond) }
+
 func (d localDirectory) replaceOlderEntry(target targetName, temporaryName string) error {
 	if err := d.renameExclusively(target, temporaryName, target.name); !errors.Is(err, unix.EEXIST) {
 		return err
 	}
-	maxModifyTime := *target.replacement.MaxModifyTime
-	markedName := temporaryName + fmt.Sprintf(timeSuffixFormat, maxModifyTime.Unix(), maxModifyTime.Nanosecond())
+	markedName := temporaryName + fmt.Sprintf(timeSuffixFormat, target.getCopyTime().Unix(), target.getCopyTime().Nanosecond())
 	err := d.renameEntry(target, temporaryName, markedName, unix.RENAME_NOREPLACE)
 	if err == nil {
 		temporaryName, err = markedName, d.exchangeOlderEntry(target, markedName)
 	}
 	if errors.Is(err, unix.EINVAL) {
-		if err = d.checkModifyTime(target.name, maxModifyTime); err == nil {
+		if err = d.checkReplacement(target.name, target.replacement); err == nil {
 			err = fmt.Errorf("the filesystem lacks RENAME_EXCHANGE: %w", errUnverifiable)
 		}
 	}
@@ -104,9 +127,8 @@ func (d localDirectory) replaceOlderEntry(target targetName, temporaryName strin
 // No system call compares and replaces. The deciding check therefore follows the exchange, when the
 // displaced file can no longer be opened by its name. The first check only makes a reversal rare.
 func (d localDirectory) exchangeOlderEntry(target targetName, temporaryName string) error {
-	maxModifyTime := *target.replacement.MaxModifyTime
 	exchangeEntries := func() error { return d.renameEntry(target, temporaryName, target.name, unix.RENAME_EXCHANGE) }
-	err := d.checkRemovable(target.name, maxModifyTime)
+	err := d.checkRemovable(target.name, target.replacement)
 	if err == nil {
 		err = exchangeEntries()
 	}
@@ -115,36 +137,36 @@ func (d localDirectory) exchangeOlderEntry(target targetName, temporaryName stri
 	} else if err != nil {
 		return err
 	}
-	if err = d.checkRemovable(temporaryName, maxModifyTime); err == nil {
+	if err = d.checkRemovable(temporaryName, target.replacement); err == nil || errors.Is(err, unix.ENOENT) { // Another copy removes it too.
 		return nil
 	}
 	// The copy has had the name meanwhile, and so can have been changed or replaced too.
-	if exchangeEntries() != nil || d.checkRemovable(temporaryName, maxModifyTime) != nil {
+	if exchangeEntries() != nil || d.checkRemovable(temporaryName, fs.Replacement{MaxModifyTime: new(target.getCopyTime())}) != nil {
 		return displacedFileError{temporaryName}
 	}
 	return err
 }
 
-// checkRemovable fails if the removal of name would lose a change after maxModifyTime, whether past or future.
-func (d localDirectory) checkRemovable(name string, maxModifyTime time.Time) error {
+// checkRemovable fails if the removal of name would lose a change after replacement.MaxModifyTime, whether past or future.
+func (d localDirectory) checkRemovable(name string, replacement fs.Replacement) error {
 	opened, err := openDescriptor(d.getChildPath(name), unix.O_NOFOLLOW)
 	if err != nil {
 		return err
 	}
 	defer opened.close()
 	writerErr := opened.checkNoWriter() // In the reverse order, a writer could write and close between the two checks.
-	return cmp.Or(opened.checkModifyTime("", maxModifyTime), writerErr)
+	return cmp.Or(opened.checkReplacement("", replacement), writerErr)
 }
 
-// checkModifyTime gives EEXIST if name was modified after maxModifyTime.
-func (d descriptor) checkModifyTime(name string, maxModifyTime time.Time) error {
+// checkReplacement gives EEXIST unless replacement, which has a MaxModifyTime, allows the removal of name.
+func (d descriptor) checkReplacement(name string, replacement fs.Replacement) error {
 	existing, err := d.findEntry(context.Background(), name)
 	switch {
 	case err != nil:
 		return err
 	case existing.IsDirectory():
 		return fmt.Errorf("the destination exists: %w", unix.EISDIR)
-	case existing.ModifyTime.After(maxModifyTime):
+	case existing.ModifyTime.After(*replacement.MaxModifyTime), replacement.KeepsRegularFile && existing.IsRegular():
 		return unix.EEXIST
 	default:
 		return nil
@@ -170,26 +192,4 @@ func (d descriptor) checkNoWriter() error {
 	default:
 		return fmt.Errorf("look for writers with F_SETLEASE: %w: %w", err, errUnverifiable)
 	}
-}
-
-func (d localDirectory) removeTemporaryFiles(entries, sourceEntries map[string]*entry) (displacedErr error) {
-	for name, existing := range entries {
-		switch {
-		case !strings.HasPrefix(name, d.temporaryPrefix) || sourceEntries[name] != nil:
-		case d.isDisplacedFile(name):
-			displacedErr = errors.Join(displacedErr, displacedFileError{name})
-		case !existing.IsDirectory():
-			if err := d.removeTemporaryFile(targetName{}, name, nil); err != nil {
-				return err
-			}
-		}
-	}
-	return displacedErr
-}
-
-func (d localDirectory) isDisplacedFile(temporaryName string) bool {
-	var seconds, nanoseconds int64
-	_, suffix, _ := strings.Cut(temporaryName, "@")
-	_, err := fmt.Sscanf("@"+suffix, timeSuffixFormat, &seconds, &nanoseconds)
-	return err == nil && d.checkRemovable(temporaryName, time.Unix(seconds, nanoseconds)) != nil
 }

@@ -7,15 +7,22 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mountedpath"
 )
 
 func (d localDirectory) makeDirectory(_ context.Context, name string) error {
-	return unix.Mkdir(d.getChildPath(name), incompleteDirectoryMode)
+	return d.changeEntry(func() error { return unix.Mkdir(d.getChildPath(name), incompleteDirectoryMode) })
 }
 
 func (d localDirectory) createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (created *entry, _ error) {
 	err := d.replaceEntry(target, func(temporaryPath string) error {
-		number, err := createLocalInode(temporaryPath, expected)
+		var number descriptor
+		err := d.changeEntry(func() (err error) {
+			number, err = createLocalInode(temporaryPath, expected)
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("create the destination: %w", err)
 		}
@@ -26,8 +33,12 @@ func (d localDirectory) createEntry(ctx context.Context, target targetName, expe
 		} else if !expected.IsRegular() && !isCreatedSpecialFile(created, expected) {
 			return errDestinationChanged
 		}
-		if created.name = target.name; !expected.IsRegular() {
+		created.name = target.name
+		if created = created.withMetadata(expected); !expected.IsRegular() {
 			return expected.applyTo(ctx, localInode{number})
+		}
+		if expected.Size >= minLockedFileSize {
+			defer lockTemporaryFile(ctx, number)()
 		}
 		if err := writeContent(func(data []byte, offset int64) error {
 			_, err := output.WriteAt(data, offset)
@@ -35,7 +46,13 @@ func (d localDirectory) createEntry(ctx context.Context, target targetName, expe
 		}); err != nil {
 			return err
 		}
-		return errors.Join(output.Truncate(expected.Size), expected.applyTo(ctx, localInode{number}), output.Sync())
+		if err := output.Truncate(expected.Size); err != nil {
+			return err
+		}
+		if err := expected.applyTo(ctx, localInode{number}); err != nil {
+			return err
+		}
+		return output.Sync()
 	})
 	return created, err
 }
@@ -64,6 +81,45 @@ func createLocalInode(path string, expected metadata) (descriptor, error) {
 	return openDescriptor(path, unix.O_NOFOLLOW)
 }
 
+func (d localDirectory) beginOverwrite(_ context.Context, child *entry) (transaction, error) {
+	opened, err := openExpected(d.getChildPath(child.name), child)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.close()
+	begun, err := mountedpath.BeginWrite(opened.getPath())
+	return mountedTransaction{begun}, omitPath(err)
+}
+
+// mountedTransaction implements transaction.
+type mountedTransaction struct{ begun mountedpath.Transaction }
+
+func (t mountedTransaction) WriteAt(_ context.Context, data []byte, offset int64) error {
+	_, err := t.begun.WriteAt(data, offset)
+	return omitPath(err)
+}
+
+func (t mountedTransaction) Truncate(_ context.Context, size int64) error {
+	return omitPath(t.begun.Truncate(size))
+}
+
+func (t mountedTransaction) commit(_ context.Context, change fs.MetadataChange) error {
+	if err := t.begun.ChangeMetadata(change); err != nil {
+		return omitPath(err)
+	}
+	return omitPath(t.begun.Commit())
+}
+
+func (t mountedTransaction) abort() { t.begun.Abort() }
+
+// omitPath removes a path in /proc from err.
+func omitPath(err error) error {
+	if pathError, hasPath := errors.AsType[*os.PathError](err); hasPath {
+		return os.NewSyscallError(pathError.Op, pathError.Err)
+	}
+	return err
+}
+
 func (d localDirectory) createLink(_ context.Context, target targetName, original *entry, originalPath string) error {
 	opened, err := openExpected(d.rootPath+"/"+originalPath, original)
 	if err != nil {
@@ -71,7 +127,9 @@ func (d localDirectory) createLink(_ context.Context, target targetName, origina
 	}
 	defer opened.close()
 	return d.replaceEntry(target, func(temporaryPath string) error {
-		return unix.Linkat(unix.AT_FDCWD, opened.getPath(), unix.AT_FDCWD, temporaryPath, unix.AT_SYMLINK_FOLLOW)
+		return d.changeEntry(func() error {
+			return unix.Linkat(unix.AT_FDCWD, opened.getPath(), unix.AT_FDCWD, temporaryPath, unix.AT_SYMLINK_FOLLOW)
+		})
 	})
 }
 

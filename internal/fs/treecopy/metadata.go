@@ -2,6 +2,7 @@ package treecopy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -11,12 +12,14 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/acl"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 const (
 	// incompleteDirectoryMode is private. Its sticky bit has no other effect than to tell it from a mode that a user has set.
 	incompleteDirectoryMode = syscall.S_ISVTX | syscall.S_IRWXU
 	privateFileMode         = 0o600
+	capabilityXattrName     = "security.capability"
 )
 
 // xattrFilter holds the patterns of the extended attributes that are neither copied nor removed.
@@ -62,11 +65,23 @@ func (f xattrFilter) readMetadata(ctx context.Context, parent directory, child *
 		return metadata{}, err
 	}
 	defer source.close()
-	result := metadata{Attributes: child.Attributes, filter: f}
+	result := metadata{Attributes: new(*child.Attributes), filter: f}
+	origin, err := source.getOrigin(ctx)
+	if err != nil {
+		return metadata{}, err
+	}
+	result.IsImmutable = origin.IsImmutable
 	if result.xattrs, err = f.readXattrs(ctx, source); err == nil && child.IsSymlink() {
 		result.target, err = source.readSymlink(ctx)
 	}
 	return result, err
+}
+
+// withMetadata returns e as it is once it has its bytes and m.
+func (e *entry) withMetadata(m metadata) *entry {
+	attributes := *e.Attributes
+	attributes.Mode, attributes.UserID, attributes.GroupID, attributes.Size, attributes.ModifyTime = m.Mode, m.UserID, m.GroupID, m.Size, m.ModifyTime
+	return &entry{name: e.name, Attributes: &attributes, filesystemID: e.filesystemID}
 }
 
 // checkAttributes fails unless actual has the mode, the owner and the modification time of m. A read can change the access time.
@@ -143,7 +158,11 @@ func (m metadata) replaceXattrs(ctx context.Context, destination writableInode, 
 	}
 	// The names in "user." precede the access ACL, which can take away the write permission that they need.
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(m.xattrs))) {
-		if err := destination.setXattr(ctx, name, m.xattrs[name]); err != nil {
+		if err := destination.setXattr(ctx, name, m.xattrs[name]); isMountOutage(err) || errors.Is(err, kvclient.ErrUnavailable) {
+			return err
+		} else if acl.IsName(name) && errors.Is(err, syscall.EOPNOTSUPP) {
+			return fmt.Errorf("the destination stores no ACL, as a mount from before 'nereid acl enable': %w", err)
+		} else if err != nil {
 			// ENOSPC here usually means a limit of one inode, which must not end the whole copy.
 			return fmt.Errorf("set extended attribute %q: %v", name, err) //nolint:errorlint // see above
 		}

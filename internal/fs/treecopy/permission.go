@@ -48,11 +48,7 @@ func restrictDirectory(ctx context.Context, t task) error {
 }
 
 // removeExcessReaders is restrictDirectory for a destination that keeps its other metadata.
-// A directory that is restored from its own snapshot keeps its readers, because its owner has admitted them since.
 func removeExcessReaders(ctx context.Context, t task) error {
-	if isSameDirectory := t.existing.Inode == t.source.Inode && t.existing.BirthTime.Equal(t.source.BirthTime); isSameDirectory {
-		return nil
-	}
 	if isOwnedByCaller := t.existing.UserID == uint32(syscall.Geteuid()); !isOwnedByCaller && !isOwnerAdmitted(t) {
 		return fmt.Errorf("the destination belongs to user %d, expected user %d or root: change its owner first", t.existing.UserID, t.source.UserID)
 	}

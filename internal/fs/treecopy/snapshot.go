@@ -37,7 +37,7 @@ func (d snapshotDirectory) openDirectory(_ context.Context, child *entry) (direc
 }
 
 func (d snapshotDirectory) openInode(_ context.Context, child *entry) (inode, error) {
-	return clusterInode{d.snapshot, d.credentials, child.Inode}, nil
+	return clusterInode{d.snapshot, d.credentials, child.Inode, child.GetOrigin(true)}, nil
 }
 
 func (d snapshotDirectory) openFile(_ context.Context, child *entry) (file, error) {

@@ -28,7 +28,7 @@ func checkUpdateKeepsPermissions(t *testing.T, c *cluster, localPath, clusterPat
 	defer c.runClient("snapshot", "delete", "private")
 	runInDirectory(t, mountedPath, "rmdir recreated; mkdir recreated; chmod 755 private recreated")
 	c.runClient("cp", "-r", "--update", clusterPath+"/.snapshots/private", clusterPath)
-	assert.Contains(t, runInDirectory(t, mountedPath, "stat --printf '%a,' private recreated"), "755,700,")
+	assert.Contains(t, runInDirectory(t, mountedPath, "stat --printf '%a,' private recreated"), "755,755,")
 }
 
 func checkSplitLinks(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,8 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// commandCheck gets two names of one absent path: argument, for commands, and mountedPath.
+type commandCheck func(t *testing.T, c *cluster, localPath, argument, mountedPath string)
+
 // runSubtests runs each check with its own directory of one cluster, and a local path that is absent.
-func runSubtests(t *testing.T, started *cluster, checks map[string]func(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string)) {
+func runSubtests(t *testing.T, started *cluster, checks map[string]commandCheck) {
 	for name, check := range checks {
 		t.Run(name, func(t *testing.T) {
 			c := &cluster{t: t, directory: started.directory, driver: started.driver}
@@ -26,10 +30,43 @@ func runSubtests(t *testing.T, started *cluster, checks map[string]func(t *testi
 
 func TestCommandsBesideOtherUsers(t *testing.T) {
 	t.Parallel()
-	runSubtests(t, startCluster(t, 3, 2), map[string]func(*testing.T, *cluster, string, string, string){
+	runSubtests(t, startCluster(t, 3, 2), map[string]commandCheck{
 		"planted": checkPlantedDestinations, "foreign": checkForeignFileIsCopiedAgain, "nosymfollow": checkKernelResolvesSymlinks,
 		"signals": checkSignalsRemoveTemporaryFile, "changing": checkChangingSourceInMount, "submounts": checkRemovalCrossesNoMountPoint,
 	})
+}
+
+// TestOutageOfAMountEndsACopy kills the mount, whose calls then fail without a timeout.
+func TestOutageOfAMountEndsACopy(t *testing.T) {
+	t.Parallel()
+	c, sourcePath := startCluster(t, 3, 1), t.TempDir()
+	// A lease blocks the open of each source file, until it ends.
+	var leasedFiles []*os.File
+	for _, name := range []string{"a", "b", "c"} {
+		file, err := os.Create(sourcePath + "/" + name)
+		require.NoError(t, err)
+		defer file.Close()
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		require.NoError(t, err)
+		leasedFiles = append(leasedFiles, file)
+	}
+	var output strings.Builder
+	command := c.newClientCommand(nil, "cp", "-r", "--jobs", "1", sourcePath, c.getMountPath(0, "copy"))
+	command.Stdout, command.Stderr = &output, &output
+	require.NoError(t, command.Start())
+	waitUntil(t, "the copy opens a file", func() bool {
+		return slices.ContainsFunc(leasedFiles, func(file *os.File) bool {
+			lease, _ := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
+			return lease != unix.F_WRLCK
+		})
+	})
+	c.control("kill-mount", "0")
+	for _, file := range leasedFiles {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // The kernel ends a broken lease itself after 45 s.
+	}
+	require.Error(t, command.Wait())
+	assert.Contains(t, output.String(), "0 skipped, 1 failed")
+	assert.Contains(t, output.String(), "stopped at")
 }
 
 func listTemporaryFiles(t *testing.T, directory string) []string {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -31,13 +30,30 @@ func (c *cluster) copyInShards(source, destination string) {
 
 func TestRecursiveCopy(t *testing.T) {
 	t.Parallel()
-	started := startCluster(t, 3, 1)
-	runSubtests(t, started, map[string]func(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string){
-		"migration": checkMigration, "destinations": checkTreeDestinations, "overwrites": checkOverwrites, "refusals": checkCopyRefusals,
-		"fragmented": checkFragmentedCopy, "unprivileged": checkUnprivilegedCopy, "removal": checkRemoval, "read-only": checkChangesOfASnapshot,
-		"update": checkUpdateKeepsPermissions, "links": checkSplitLinks, "index": checkSnapshotDirectoryRefusal, "shards": checkShardsOfReadOnlyDirectories,
-	})
-	started.runClient("fsck")
+	for _, form := range []string{"cluster", "mount"} {
+		t.Run(form, func(t *testing.T) {
+			t.Parallel()
+			started := startCluster(t, 3, 2)
+			runInDirectory(t, started.getPath(), "chmod 755 .. . mnt")
+			require.NoError(t, os.Chmod(filepath.Dir(t.TempDir()), 0o755))
+			checks := map[string]commandCheck{
+				"migration": checkMigration, "destinations": checkTreeDestinations, "overwrites": checkOverwrites, "refusals": checkCopyRefusals,
+				"fragmented": checkFragmentedCopy, "unprivileged": checkUnprivilegedCopy, "removal": checkRemoval, "read-only": checkChangesOfASnapshot,
+				"update": checkUpdateKeepsPermissions, "links": checkSplitLinks, "index": checkSnapshotDirectoryRefusal, "shards": checkShardsOfReadOnlyDirectories,
+				"recreated": checkUndeleteIntoRecreatedDirectory, "in-place": checkUpdateOverwritesInPlace, "unchanged": checkUpdateFailsWithoutEffect,
+				"flags": checkImmutableFlagAndAccessTimes, "shorter": checkWriteOfShorterInput,
+			}
+			for name, check := range checks {
+				if form == "mount" {
+					checks[name] = func(t *testing.T, c *cluster, localPath, _, mountedPath string) {
+						check(t, c, localPath, mountedPath, mountedPath)
+					}
+				}
+			}
+			runSubtests(t, started, checks)
+			started.runClient("fsck")
+		})
+	}
 }
 
 // checkMigration follows docs/backups.md.
@@ -121,7 +137,11 @@ func checkCopyRefusals(t *testing.T, c *cluster, localPath, clusterPath, mounted
 	acl, err := binary.Append(nil, binary.LittleEndian, []uint32{2, 1 | 6<<16, 0, 2 | 6<<16, 1000, 4, 0, 16 | 6<<16, 0, 32, 0})
 	require.NoError(t, err)
 	require.NoError(t, unix.Setxattr(localPath+"/shared", "system.posix_acl_access", acl, 0))
-	assertFailure(t, c.newClientCommand(nil, "cp", "-r", localPath, clusterPath), localPath+`/shared": the cluster stores no ACL before 'nereid acl enable'`)
+	expectedCause := "the cluster stores no ACL before 'nereid acl enable'"
+	if clusterPath == mountedPath {
+		expectedCause = "the destination stores no ACL, as a mount from before 'nereid acl enable'"
+	}
+	assertFailure(t, c.newClientCommand(nil, "cp", "-r", localPath, clusterPath), localPath+`/shared": `+expectedCause)
 	assert.FileExists(t, mountedPath+"/plain")
 	assert.NoFileExists(t, mountedPath+"/shared")
 	c.runClient("cp", "-r", "--omit-xattr", "system.*", localPath, clusterPath)
@@ -174,7 +194,11 @@ func checkUnprivilegedCopy(t *testing.T, c *cluster, localPath, clusterPath, mou
 		requireTree(t, describeWholeTree(t, localPath), localPath+"-copy")
 	}
 	writeFile(t, localPath+"/foreign", nil)
-	assertFailure(t, c.newUserCommand(userID, homeDirectory, "cp", "-r", localPath, clusterPath+"/"), `/foreign": user 1000 may not give`)
+	expectedCause := "user 1000 may not give"
+	if clusterPath == mountedPath {
+		expectedCause = "set owner 0:0: operation not permitted"
+	}
+	assertFailure(t, c.newUserCommand(userID, homeDirectory, "cp", "-r", localPath, clusterPath+"/"), `/foreign": `+expectedCause)
 	assertFailure(t, c.newUserCommand(userID, homeDirectory, "rm", "-r", clusterPath+"/tree"), "permission denied")
 }
 
@@ -184,7 +208,7 @@ func checkRemoval(t *testing.T, c *cluster, _, clusterPath, mountedPath string) 
 	for _, path := range []string{"nereid:/", "//", clusterPath + "/..", clusterPath + "/./"} {
 		assertFailure(t, c.newClientCommand(nil, "rm", "-r", clusterPath, path), "cannot be removed")
 	}
-	assertFailure(t, c.newClientCommand(nil, "rm", "-r", strings.TrimPrefix(clusterPath, "nereid:")), `must start with "nereid:"`)
+	assertFailure(t, c.newClientCommand(nil, "rm", "-r", "/"+filepath.Base(clusterPath)), `must start with "nereid:"`)
 	c.runClient("rm", clusterPath+"/large")
 	assert.NoFileExists(t, mountedPath+"/large")
 	assertFailure(t, c.newClientCommand(nil, "rm", "-r", clusterPath+"/large", clusterPath), "no such file")

@@ -47,9 +47,11 @@ func hasFilesystemID(status []byte, label string, id uint32) bool {
 
 // HasCapability reports whether the thread has a CAP_* capability in the user namespace of this process.
 func (c *Credentials) HasCapability(capability int) bool {
-	if c.capabilities&(1<<capability) == 0 {
-		return false
-	}
+	return c.capabilities&(1<<capability) != 0 && c.SharesUserNamespace()
+}
+
+// SharesUserNamespace reports whether the thread is in the user namespace of this process.
+func (c *Credentials) SharesUserNamespace() bool {
 	// A kernel without user namespaces has neither link.
 	ownNamespace, _ := os.Readlink("/proc/self/ns/user")
 	namespace, _ := os.Readlink(threadFile{c.threadID, "ns/user"}.getPath())

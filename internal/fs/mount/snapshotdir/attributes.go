@@ -2,6 +2,7 @@ package snapshotdir
 
 import (
 	"context"
+	"encoding/binary"
 	"syscall"
 	"time"
 
@@ -93,6 +94,10 @@ func (s *Server) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name st
 			value, err = target.attributes.GetACL(name)
 		case target.isIndex():
 			err = syscall.ENODATA
+		case name == fs.OriginXattrName:
+			if err = target.checkSnapshot(ctx); err == nil {
+				value, err = binary.Append(nil, binary.NativeEndian, target.attributes.GetOrigin(true))
+			}
 		default:
 			value, err = target.snapshot.GetXattr(ctx, fs.Credentials{}, target.attributes.Inode, name)
 		}
