@@ -25,6 +25,8 @@ const (
 	maxRetryDelay         = 50 * time.Millisecond
 	// refreshPeriod is the number of failed attempts between two route refreshes.
 	refreshPeriod = 4
+	// minStallDuration without progress precedes the refusal of a node whose own request has reached DefaultTimeout.
+	minStallDuration = DefaultTimeout * 4 / 5
 )
 
 var retryBackoff = backoff.Exponential{Initial: time.Millisecond, Max: maxRetryDelay}
@@ -135,6 +137,7 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		if address, isKnown := c.getAddress(route.LeaderNodeId); nodeID != route.LeaderNodeId && isKnown && !c.rpc.IsReachable(address) {
 			call.request.UnreachableNodeId = route.LeaderNodeId
 		}
+		attemptTime := time.Now()
 		response, attachment, err := c.sendQueuedAttempt(ctx, route, nodeID, call.request)
 		if err == nil {
 			if nodeID != route.LeaderNodeId && !call.acceptsFollower && !response.IsForwarded {
@@ -153,6 +156,9 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 			call.afterFailure(response.GetError(), err)
 		}
 		retry.record(err)
+		if refusal := response.GetError(); refusal != nil && refusal.Code == wire.RangeError_UNAVAILABLE {
+			ctx = ignoreProgressAfterStall(ctx, attemptTime)
+		}
 		failedNodeID = nodeID
 		switch correction := response.GetError().GetRoute(); {
 		case !call.isProbe && retry.attemptCount >= immediateAttemptCount && isRangeFailure(response.GetError(), err):
@@ -165,6 +171,15 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 			c.refreshRouteInBackground(call.request.Group)
 		}
 	}
+}
+
+// ignoreProgressAfterStall returns the context for the repetitions of an attempt that began at attemptTime and was refused.
+// If the node has timed out, they would complete the same steps before they stall again, and so restart the call's timeouts forever.
+func ignoreProgressAfterStall(ctx context.Context, attemptTime time.Time) context.Context {
+	if _, progress := clock.WithCallProgress(ctx); time.Since(clock.SelectLaterTime(attemptTime, progress.GetLastTime())) >= minStallDuration {
+		ctx, _ = clock.WithSeparateCallProgress(ctx)
+	}
+	return ctx
 }
 
 // refreshRouteInBackground is for a route that is usable but out of date.

@@ -17,6 +17,7 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 	if err := r.reservations.waitForReservations(ctx, transaction); err != nil {
 		return nil, err
 	}
+	var stalls stallHistory
 	for {
 		descriptor := r.replica.GetDescriptor()
 		if !descriptor.ContainsGroup(transaction.AnchorGroup) {
@@ -31,7 +32,7 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 		}
 		var result *statemachine.Result
 		if slices.ContainsFunc(transaction.Operations, func(operation *wire.Operation) bool { return !descriptor.ContainsGroup(operation.Group) }) {
-			result, err = r.runAttempt(ctx, descriptor, transaction)
+			result, err = r.runAttempt(ctx, descriptor, transaction, &stalls)
 		} else {
 			commit := &wire.CommitCommand{RequestId: transaction.Id, Operations: transaction.Operations}
 			r.fairQueue.beginCommit(transaction.Id.GetSenderId())

@@ -46,6 +46,7 @@ func (r *rangeServer) startContinuation(group uint64, attemptID *wire.RequestID)
 
 func (r *rangeServer) finishContinuation(ctx context.Context, group uint64, attemptID *wire.RequestID) (*wire.Outcome, error) {
 	defer slowlog.BeginStep().End(ctx, "continue the mutations")
+	defer r.replica.BeginLogWait(ctx)()
 	select {
 	case result := <-r.startContinuation(group, attemptID):
 		outcome, _ := result.Val.(*wire.Outcome)

@@ -3,6 +3,8 @@ package kvserver
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +19,8 @@ import (
 // maxParallelParticipants limits the requests that one attempt has in flight.
 const maxParallelParticipants = 64
 
-// attemptTimeout makes a coordinator that cannot reach one participant release the others.
+// attemptTimeout makes a coordinator that cannot reach one participant release the others. It restarts
+// with each keepalive, so it ends no attempt that a leader is replicating, however slowly.
 // Its round trips are the round trips of a new connection, a prepare and two replications.
 var attemptTimeout = detector.Timeout{Base: 3 * time.Second, RoundTripCount: 6}
 
@@ -29,6 +32,19 @@ type participant struct {
 	indexes []uint32
 }
 
+// stallHistory holds the steps in which attemptTimeout has ended the attempts of a request. A later attempt
+// must not restart the client's timeout by repeating the steps that had already succeeded.
+type stallHistory struct {
+	// participant is the last one that has stalled, or nil. The next attempt prepares it first. It holds no lock meanwhile, and so needs no timeout.
+	participant *participant
+	// hasCommitStalled is true once the anchor's entry has stalled. That entry cannot come first, so no later attempt counts as progress.
+	hasCommitStalled bool
+}
+
+func (h *stallHistory) isStalledParticipant(part *participant) bool {
+	return h.participant != nil && h.participant.group == part.group
+}
+
 // participantError carries a participant's false condition through an errgroup.
 type participantError struct {
 	outcome *wire.Outcome
@@ -38,32 +54,46 @@ func (participantError) Error() string { return "a participant's condition is fa
 
 // runAttempt tries once to commit a transaction with groups outside descriptor.
 // It returns statemachine.ErrAttemptAborted if another attempt may succeed.
-func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (*statemachine.Result, error) {
+func (r *rangeServer) runAttempt(
+	ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction, stalls *stallHistory,
+) (*statemachine.Result, error) {
 	commit, participants := partitionOperations(descriptor, transaction)
 	// A deposed coordinator cannot commit, and its client may have no other way to learn that.
 	ctx, stop := r.bindToLeadership(ctx)
 	defer stop()
+	if stalls.hasCommitStalled {
+		ctx, _ = clock.WithSeparateCallProgress(ctx)
+	}
 	unlock, err := r.store.attempts.lockRequest(ctx, transaction.Id)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	delay := r.store.router.GetRangeDelay(transaction.AnchorGroup)
-	for _, participant := range participants {
-		delay = max(delay, r.store.router.GetRangeDelay(participant.group))
-	}
-	attemptContext, cancel := clock.WithCallTimeout(ctx, attemptTimeout.Scale(delay))
-	defer cancel()
-	running := r.store.attempts.beginAttempt(transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp), cancel)
+	attemptContext, running := r.store.attempts.beginAttempt(ctx, transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp))
+	defer running.cancel()
 	commit.AttemptId = running.id
 
-	var result *statemachine.Result
-	err = r.store.prepareParticipants(attemptContext, running, transaction.AnchorGroup, participants)
+	if index := slices.IndexFunc(participants, stalls.isStalledParticipant); index >= 0 {
+		err = r.store.prepareParticipant(attemptContext, running, transaction.AnchorGroup, participants[index])
+		participants = slices.Delete(participants, index, index+1)
+	}
+	attemptContext, cancel := clock.WithKeepaliveTimeout(attemptContext, r.store.getAttemptTimeout(commit, transaction.AnchorGroup))
+	defer cancel()
+	hasStalled := func() bool { return err != nil && errors.Is(attemptContext.Err(), context.DeadlineExceeded) }
+	if err == nil {
+		var failed *participant
+		if failed, err = r.store.prepareParticipants(attemptContext, running, transaction.AnchorGroup, participants); hasStalled() {
+			stalls.participant = failed
+		}
+	}
 	if failure, isFailure := errors.AsType[participantError](err); isFailure {
 		commit.Operations, commit.Failure, err = nil, failure.outcome, nil
 	}
+	var result *statemachine.Result
 	if err == nil {
-		result, err = r.proposeUntilUnlocked(attemptContext, newCommitCommand(transaction, commit), transaction.Id)
+		if result, err = r.proposeUntilUnlocked(attemptContext, newCommitCommand(transaction, commit), transaction.Id); hasStalled() {
+			stalls.hasCommitStalled = true
+		}
 	}
 	r.store.attempts.finishAttempt(running)
 
@@ -138,27 +168,45 @@ func partitionOperations(descriptor *wire.RangeDescriptor, transaction *wire.Tra
 	return commit, participants
 }
 
-// prepareParticipants locks every participant, and raises the node's clock to
-// the timestamp of each lock, so that the commit's timestamp exceeds them.
-func (s *Store) prepareParticipants(ctx context.Context, running *attempt, anchorGroup uint64, participants []*participant) error {
+func (s *Store) getAttemptTimeout(commit *wire.CommitCommand, anchorGroup uint64) time.Duration {
+	delay := s.router.GetRangeDelay(anchorGroup)
+	for _, group := range commit.ParticipantGroups {
+		delay = max(delay, s.router.GetRangeDelay(group))
+	}
+	return attemptTimeout.Scale(delay)
+}
+
+// prepareParticipants locks every participant, or returns the first that has failed.
+func (s *Store) prepareParticipants(ctx context.Context, running *attempt, anchorGroup uint64, participants []*participant) (failed *participant, err error) {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(maxParallelParticipants)
+	var firstFailed atomic.Pointer[participant]
 	for _, part := range participants {
 		workers.Go(func() error {
-			prepare := &wire.PrepareRequest{AttemptId: running.id, RequestId: running.requestID, AnchorGroup: anchorGroup, Operations: part.operations}
-			outcome, err := s.router.Execute(ctx, &wire.RangeRequest{Group: part.group, Body: &wire.RangeRequest_Prepare{Prepare: prepare}})
+			err := s.prepareParticipant(ctx, running, anchorGroup, part)
 			if err != nil {
-				return err
+				firstFailed.CompareAndSwap(nil, part)
 			}
-			s.clock.observeTimestamp(outcome.Timestamp)
-			if outcome.Status == wire.Outcome_CONDITION_FAILED {
-				outcome.FailedOperationIndex = part.indexes[outcome.FailedOperationIndex]
-				return participantError{outcome}
-			}
-			return nil
+			return err
 		})
 	}
-	return workers.Wait()
+	err = workers.Wait()
+	return firstFailed.Load(), err
+}
+
+// prepareParticipant locks part, and raises the node's clock to the timestamp of the lock, so that the commit's timestamp exceeds it.
+func (s *Store) prepareParticipant(ctx context.Context, running *attempt, anchorGroup uint64, part *participant) error {
+	prepare := &wire.PrepareRequest{AttemptId: running.id, RequestId: running.requestID, AnchorGroup: anchorGroup, Operations: part.operations}
+	outcome, err := s.router.Execute(ctx, &wire.RangeRequest{Group: part.group, Body: &wire.RangeRequest_Prepare{Prepare: prepare}})
+	if err != nil {
+		return err
+	}
+	s.clock.observeTimestamp(outcome.Timestamp)
+	if outcome.Status == wire.Outcome_CONDITION_FAILED {
+		outcome.FailedOperationIndex = part.indexes[outcome.FailedOperationIndex]
+		return participantError{outcome}
+	}
+	return nil
 }
 
 // completeAttempt resolves the participants of a finished attempt.

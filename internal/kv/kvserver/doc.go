@@ -22,7 +22,8 @@
 // A prepare whose own attempt has ended aborts no other, and the copies of one
 // request run their attempts in turn. Otherwise retries would cause more retries.
 //
-// Timeouts affect only progress: aborting a live attempt is always safe.
+// Timeouts affect only progress: aborting a live attempt is always safe. Each wait announces
+// its own progress to the client (package clock). journal/design/progress.md lists them.
 //
 // Lock order: the replica's lock, then any mutex of this package. No mutex is
 // held across a wait.

@@ -90,9 +90,6 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		return nil, err
 	}
 	r := getRangeServer(replica)
-	if request.GetWatch() == nil {
-		defer r.beginQueueWait(ctx)()
-	}
 	if err := r.checkObservedCommand(ctx, request); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ type lockWaiter struct {
 	queued map[uint64]*queuedWaiter
 	// maxQueuedCount is the highest length of queued. Each rise restarts the request's timeouts, which its groups therefore bound.
 	maxQueuedCount int
+	// startTimestamp is the node's timestamp at the first wait. Only the requests from before it are ahead of the waiter.
+	startTimestamp int64
 }
 
 func (w *lockWaiter) finish() {
@@ -57,7 +59,7 @@ func (w *lockWaiter) joinQueues(ctx context.Context, lock *statemachine.Lock) {
 	queued := map[uint64]*queuedWaiter{lock.Group: nil}
 	maps.Copy(queued, w.queued)
 	for group := range queued {
-		queued[group] = w.server.waiters.addWaiter(group, cmp.Or(w.lockHolderID, lock.Prepare.RequestId), w.lockHolderID != nil)
+		queued[group] = w.server.waiters.addWaiter(ctx, group, cmp.Or(w.lockHolderID, lock.Prepare.RequestId), w.lockHolderID != nil)
 	}
 	w.finish()
 	w.queued = queued
@@ -77,10 +79,38 @@ func (w *lockWaiter) leaveOtherQueues(group uint64) {
 	}
 }
 
-// waitForLock returns when lock may be gone, or when it is time to look again.
+// waitForLock returns when lock may be gone, or the replica does not lead. An earlier
+// repetition of the waiter's command would achieve nothing, but count as progress in a slow range.
 func (w *lockWaiter) waitForLock(ctx context.Context, lock *statemachine.Lock) error {
 	defer slowlog.BeginStep().End(ctx, "wait for a lock")
 	w.joinQueues(ctx, lock)
+	if w.startTimestamp == 0 {
+		w.startTimestamp = w.server.store.clock.getTimestamp()
+	}
+	for isHeld := true; isHeld; isHeld = w.server.isLockHeld(lock) {
+		if err := w.pushHolder(ctx, lock); err != nil {
+			return err
+		}
+		if !w.server.replica.IsLeader() {
+			return nil
+		}
+	}
+	if lock.Prepare.RequestId.GetTimestamp() <= w.startTimestamp {
+		clock.RecordProgress(ctx)
+	}
+	return nil
+}
+
+func (r *rangeServer) isLockHeld(lock *statemachine.Lock) (isHeld bool) {
+	err := r.replica.View(func(*wire.RangeDescriptor) error {
+		isHeld = r.FindLock(lock.Group, lock.AttemptId) == lock
+		return nil
+	})
+	return isHeld && err == nil
+}
+
+// pushHolder returns when lock may be gone, its anchor has answered that the attempt is running, or pushTimeout has passed.
+func (w *lockWaiter) pushHolder(ctx context.Context, lock *statemachine.Lock) error {
 	waiterID := cmp.Or(w.lockHolderID, youngestRequestID)
 	select {
 	case <-lock.Released():
@@ -94,7 +124,7 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *statemachine.Lock) e
 	}
 	router := w.server.store.router
 	delay := max(router.GetRangeDelay(lock.Group), router.GetRangeDelay(lock.Prepare.GetAnchorGroup()))
-	pushContext, cancel := context.WithTimeout(ctx, pushTimeout.Scale(delay))
+	pushContext, cancel := clock.WithKeepaliveTimeout(ctx, pushTimeout.Scale(delay))
 	defer cancel()
 	// A waiter that finished its push first would lose the keys to the next attempt of the transaction that it wounded.
 	go func() {

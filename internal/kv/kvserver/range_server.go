@@ -2,14 +2,12 @@ package kvserver
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -34,8 +32,6 @@ type rangeServer struct {
 	load          loadMeter
 	maintenance   maintenanceState
 	markScans     markScanState
-	// slowCommandTime is the end of the last proposal that has taken clock.SlowTransferDuration, or nil.
-	slowCommandTime atomic.Pointer[time.Time]
 	// inlineBytes is limited by maxRangeInlineBytes.
 	inlineBytes atomic.Int64
 	// continuations has one proposer for each continuation, so that other commands alternate with its steps.
@@ -89,30 +85,12 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*s
 		return nil, err
 	}
 	defer slowlog.BeginStep().End(ctx, "replicate")
-	startTime := time.Now()
 	applied, err := r.replica.Propose(ctx, encoded, isUrgent(command))
 	if err != nil {
 		return nil, err
 	}
-	if time.Since(startTime) >= clock.SlowTransferDuration {
-		r.slowCommandTime.Store(new(time.Now()))
-	}
 	result := applied.(*statemachine.Result)
 	return result, result.Err
-}
-
-// beginQueueWait restarts the client's timeout while replication is slow but advances. A request may wait for the keys
-// or the locks of any command in its range, and that command for the appends of any range. Otherwise a request that waits is stuck.
-func (r *rangeServer) beginQueueWait(ctx context.Context) (endWait func()) {
-	startTime := time.Now()
-	return clock.BeginQueueWait(ctx, func() time.Time {
-		commandTime := r.slowCommandTime.Load()
-		if commandTime == nil || commandTime.Before(startTime) {
-			return r.replica.GetProgressTime(startTime)
-		}
-		// The next step of a transaction is proposed when the previous one ends.
-		return slices.MaxFunc([]time.Time{*commandTime, r.replica.GetProgressTime(*commandTime)}, time.Time.Compare)
-	})
 }
 
 // proposeForOutcome applies a command that meets no lock.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/kv/statemachine"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -23,6 +24,8 @@ type attempt struct {
 	requestID *wire.RequestID
 	// cancel stops the coordinator's waits. It decides nothing.
 	cancel context.CancelFunc
+	// progress is shared with the requests that wait for the attempt's locks.
+	progress *clock.CallProgress
 	// finished is closed when the coordinator will propose no more commits for the attempt.
 	finished chan struct{}
 }
@@ -33,18 +36,27 @@ type attemptSet struct {
 	mutex    sync.Mutex
 	sequence uint64
 	running  map[wire.RequestKey]*attempt
-	// requestLocks maps the wire.RequestKey of a request to the channel that its unlock closes.
+	// requestLocks maps the wire.RequestKey of a request to its *requestLock.
 	requestLocks sync.Map
 }
 
-func (s *attemptSet) beginAttempt(requestID *wire.RequestID, timestamp int64, cancel context.CancelFunc) *attempt {
+// requestLock belongs to the copy of a request that is in an attempt.
+type requestLock struct {
+	unlocked chan struct{}
+	progress *clock.CallProgress
+}
+
+// beginAttempt returns a context that ends with attempt.cancel, which the caller must also call.
+func (s *attemptSet) beginAttempt(ctx context.Context, requestID *wire.RequestID, timestamp int64) (context.Context, *attempt) {
+	ctx, progress := clock.WithCallProgress(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sequence++
 	id := &wire.RequestID{Timestamp: timestamp, SenderId: s.senderID, Sequence: s.sequence}
-	started := &attempt{id: id, requestID: requestID, cancel: cancel, finished: make(chan struct{})}
+	started := &attempt{id: id, requestID: requestID, cancel: cancel, progress: progress, finished: make(chan struct{})}
 	s.running[id.GetKey()] = started
-	return started
+	return ctx, started
 }
 
 func (s *attemptSet) finishAttempt(finished *attempt) {
@@ -62,20 +74,29 @@ func (s *attemptSet) findAttempt(id *wire.RequestID) *attempt {
 
 // lockRequest waits until no other copy of requestID is in an attempt. Copies have the same age, so each would abort the other.
 func (s *attemptSet) lockRequest(ctx context.Context, requestID *wire.RequestID) (unlock func(), err error) {
-	unlocked := make(chan struct{})
+	_, progress := clock.WithCallProgress(ctx)
+	lock := &requestLock{unlocked: make(chan struct{}), progress: progress}
 	for {
-		otherUnlocked, isLocked := s.requestLocks.LoadOrStore(requestID.GetKey(), unlocked)
+		other, isLocked := s.requestLocks.LoadOrStore(requestID.GetKey(), lock)
 		if !isLocked {
 			return func() {
 				s.requestLocks.Delete(requestID.GetKey())
-				close(unlocked)
+				close(lock.unlocked)
 			}, nil
 		}
-		select {
-		case <-otherUnlocked.(chan struct{}):
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+		if err := other.(*requestLock).waitForUnlock(ctx); err != nil {
+			return nil, err
 		}
+	}
+}
+
+func (l *requestLock) waitForUnlock(ctx context.Context) error {
+	defer clock.BeginCallWait(ctx, func() *clock.CallProgress { return l.progress })()
+	select {
+	case <-l.unlocked:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 
@@ -102,6 +123,7 @@ func (r *rangeServer) settleRequest(ctx context.Context, group uint64, settle *w
 		if !settle.WaiterId.IsYoungerThan(running.requestID) {
 			running.cancel()
 		}
+		defer clock.BeginCallWait(ctx, func() *clock.CallProgress { return running.progress })()
 		select {
 		case <-running.finished:
 		case <-ctx.Done():

@@ -49,17 +49,25 @@ func (r *rangeServer) commitSharedAppend(ctx context.Context, transaction *wire.
 		defer r.appends.PassSlot(key, r.store.tasks, func() { r.commitAppendBatch(key) })
 		return r.commitTransaction(ctx, transaction)
 	}
-	select {
-	case <-queued.Done:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-r.store.lifetime.Done():
-		return nil, errClosed
+	if err := r.waitForAppendBatch(ctx, queued); err != nil {
+		return nil, err
 	}
 	if errors.Is(queued.Err, statemachine.ErrNotShared) {
 		return r.commitTransaction(ctx, transaction)
 	}
 	return queued.Response, queued.Err
+}
+
+func (r *rangeServer) waitForAppendBatch(ctx context.Context, queued *queuedAppend) error {
+	defer r.replica.BeginLogWait(ctx)()
+	select {
+	case <-queued.Done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.store.lifetime.Done():
+		return errClosed
+	}
 }
 
 func (r *rangeServer) commitAppendBatch(key appendKey) {

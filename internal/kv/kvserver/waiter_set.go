@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -30,15 +31,18 @@ type queuedWaiter struct {
 	priority   *wire.RequestID
 	holdsLocks bool
 	removed    chan struct{}
+	// progress is shared with the prepares that yield to the waiter.
+	progress *clock.CallProgress
 }
 
-func (s *waiterSet) addWaiter(group uint64, priority *wire.RequestID, holdsLocks bool) *queuedWaiter {
+func (s *waiterSet) addWaiter(ctx context.Context, group uint64, priority *wire.RequestID, holdsLocks bool) *queuedWaiter {
+	_, progress := clock.WithCallProgress(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.groups == nil {
 		s.groups = map[uint64][]*queuedWaiter{}
 	}
-	waiter := &queuedWaiter{group: group, priority: priority, holdsLocks: holdsLocks, removed: make(chan struct{})}
+	waiter := &queuedWaiter{group: group, priority: priority, holdsLocks: holdsLocks, removed: make(chan struct{}), progress: progress}
 	s.groups[group] = append(s.groups[group], waiter)
 	return waiter
 }
@@ -81,10 +85,13 @@ func (s *waiterSet) yieldToWaiters(ctx context.Context, group uint64, requestID 
 		if !isOlder {
 			timeout = time.After(time.Until(deadline))
 		}
+		endWait := clock.BeginCallWait(ctx, func() *clock.CallProgress { return waiter.progress })
 		select {
 		case <-waiter.removed:
 		case <-timeout:
 		case <-ctx.Done():
+		}
+		if endWait(); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -10,8 +11,12 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// slowAppendRetention exceeds the period in which the callers of GetProgressTime poll it.
-const slowAppendRetention = 10 * time.Second
+const (
+	// slowAppendRetention exceeds the period in which a wait of BeginLogWait is polled.
+	slowAppendRetention = 10 * time.Second
+	// maxCommitDuration allows a live member one sync that is in progress and one for the entry.
+	maxCommitDuration = 2 * diskStallTimeout
+)
 
 // sentAppend is an append with entries that its member has not acknowledged.
 type sentAppend struct {
@@ -20,9 +25,23 @@ type sentAppend struct {
 	sendTime              time.Time
 }
 
-// GetProgressTime returns when replication last advanced toward an entry that was proposed at startTime, or the zero time. The entry may wait
+// BeginLogWait announces that the call of ctx waits for entries of this replica's log until endWait.
+// Its timeouts restart while replication is slow but advances. Proposals and reads announce their own waits.
+func (r *Replica) BeginLogWait(ctx context.Context) (endWait func()) {
+	startTime := time.Now()
+	return clock.BeginServedWait(ctx, maxCommitDuration, func() time.Time {
+		proposalTime := r.slowProposalTime.Load()
+		if proposalTime == nil || proposalTime.Before(startTime) {
+			return r.getProgressTime(startTime)
+		}
+		// The next entry of a batch or a continuation is proposed when the previous one ends.
+		return clock.SelectLaterTime(*proposalTime, r.getProgressTime(*proposalTime))
+	})
+}
+
+// getProgressTime returns when replication last advanced toward an entry that was proposed at startTime, or the zero time. The entry may wait
 // for a slow snapshot of its range, or behind the earlier slow appends of any range, because those share one connection to each peer.
-func (r *Replica) GetProgressTime(startTime time.Time) time.Time {
+func (r *Replica) getProgressTime(startTime time.Time) time.Time {
 	appendTime := r.host.slowAppends.GetLastEarlierEndTime(startTime)
 	if snapshot := r.snapshotProgress.Load(); snapshot != nil && snapshot.GetLastTime().After(appendTime) {
 		return snapshot.GetLastTime()

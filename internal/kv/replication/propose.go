@@ -3,9 +3,11 @@ package replication
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -66,6 +68,8 @@ func (r *Replica) propose(p *proposal) (any, error) {
 	if !r.IsLeader() {
 		return nil, ErrNotLeader
 	}
+	startTime := time.Now()
+	defer r.BeginLogWait(p.ctx)()
 	if err := h.config.Engine.Admit(p.ctx, engine.Foreground, len(p.entry.Data)); err != nil {
 		return nil, err
 	}
@@ -78,6 +82,9 @@ func (r *Replica) propose(p *proposal) (any, error) {
 	}
 	select {
 	case <-p.done:
+		if p.err == nil && time.Since(startTime) >= clock.SlowTransferDuration {
+			r.slowProposalTime.Store(new(time.Now()))
+		}
 		return p.result, p.err
 	case <-p.ctx.Done():
 		return nil, p.ctx.Err()

@@ -67,6 +67,7 @@ func (b *readBatch) complete(err error) {
 
 // waitForReadIndex returns once the replica has applied everything that was committed before the call.
 func (r *Replica) waitForReadIndex(ctx context.Context) error {
+	defer r.BeginLogWait(ctx)()
 	var batch *readBatch
 	isPosted := r.mailbox.post(func(inbox *inbox) {
 		if inbox.read == nil {

@@ -37,6 +37,8 @@ type Replica struct {
 	space    spaceGuard
 	// snapshotProgress is the progress of the last Raft snapshot that the replica has begun to send, or nil.
 	snapshotProgress atomic.Pointer[clock.CallProgress]
+	// slowProposalTime is the end of the last successful proposal that has taken clock.SlowTransferDuration, or nil.
+	slowProposalTime atomic.Pointer[time.Time]
 
 	// mutex guards the remaining fields. A worker holds it for a round.
 	mutex sync.Mutex

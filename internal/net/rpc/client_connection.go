@@ -178,7 +178,7 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 		c.peer.observePong(header.callID)
 		body.release()
 	case kindProgress:
-		c.recordQueueProgress(header.callID)
+		c.recordQueueProgress(header.callID, header.methodID)
 		body.release()
 	case kindAbort:
 		defer body.release()

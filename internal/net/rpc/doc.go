@@ -47,7 +47,8 @@
 // # Queues
 //
 // While a request arrives slowly, or its handler waits in a queue that advances (clock.BeginQueueWait), the server reports
-// that once a second. Each report restarts the timeouts of the caller (clock.WithCallTimeout).
+// that once a second, and before the response. Each report restarts the timeouts of the caller (clock.WithCallTimeout).
+// Keepalives (clock.WithKeepaliveTimeout) reach the caller in the same way.
 //
 // # Relays
 //

@@ -32,7 +32,16 @@ const (
 	// kindLargePing is a ping whose message is padding, and which a server answers with an equal frame.
 	kindLargePing
 	// kindProgress tells the client that the request of a call is still arriving, or that a queue has advanced in which its handler waits.
+	// Its methodID is a progressKind.
 	kindProgress
+)
+
+type progressKind = uint8
+
+const (
+	progressAdvance progressKind = iota
+	// progressKeepalive reports no advance. See clock.WithKeepaliveTimeout.
+	progressKeepalive
 )
 
 // headerBytes is the length of an encoded frameHeader: its fields in order, little-endian.

@@ -7,6 +7,9 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
+// minReportedCallDuration spares fast calls their reports.
+const minReportedCallDuration = serverTickInterval / 4
+
 // reportQueueProgress sends kindProgress for each call whose request or queue has advanced since the last report.
 func (c *serverConnection) reportQueueProgress() {
 	// A running client sends pings. Reports to a stopped one would count as activity, and keep its handlers running.
@@ -14,32 +17,45 @@ func (c *serverConnection) reportQueueProgress() {
 	if receiveCount == c.reportedReceiveCount || c.writer.isFull() {
 		return
 	}
-	previousTime := c.progressReportTime
-	c.progressReportTime, c.reportedReceiveCount = time.Now(), receiveCount
+	c.reportedReceiveCount = receiveCount
 	c.mutex.Lock()
-	calls := maps.Clone(c.calls)
+	calls, previousTime := maps.Clone(c.calls), c.progressReportTime
+	c.progressReportTime = time.Now()
 	c.mutex.Unlock()
 	for callID, call := range calls {
-		if call.progress.GetLastTime().After(previousTime) {
-			c.sendProgress(callID)
-		}
+		c.reportCallProgress(callID, call.progress, previousTime)
 	}
 	previousCallID := c.checkedCallID
 	if c.checkedCallID = c.arrivingCallID.Load(); c.checkedCallID != 0 && c.checkedCallID == previousCallID {
-		c.sendProgress(c.checkedCallID)
+		c.sendProgress(c.checkedCallID, progressAdvance)
 	}
 }
 
-func (c *serverConnection) sendProgress(callID uint64) {
-	c.writer.enqueue(allocateFrame(frameHeader{kind: kindProgress, callID: callID}))
+// reportCallProgress reports the events of progress from previousTime on. One at that instant may have followed the previous report.
+func (c *serverConnection) reportCallProgress(callID uint64, progress *clock.CallProgress, previousTime time.Time) {
+	switch {
+	case time.Since(progress.GetStartTime()) < minReportedCallDuration:
+	case !progress.GetLastTime().Before(previousTime):
+		c.sendProgress(callID, progressAdvance)
+	case !progress.GetKeepaliveTime().Before(previousTime):
+		c.sendProgress(callID, progressKeepalive)
+	}
+}
+
+func (c *serverConnection) sendProgress(callID uint64, kind progressKind) {
+	c.writer.enqueue(allocateFrame(frameHeader{kind: kindProgress, methodID: kind, callID: callID}))
 	c.writer.flushInBackground()
 }
 
-func (c *clientConnection) recordQueueProgress(callID uint64) {
+func (c *clientConnection) recordQueueProgress(callID uint64, kind progressKind) {
 	c.peer.mutex.Lock()
 	defer c.peer.mutex.Unlock()
 	call, isOutstanding := c.calls[callID]
 	if !isOutstanding {
+		return
+	}
+	if kind == progressKeepalive {
+		clock.RecordKeepalive(call.ctx)
 		return
 	}
 	clock.RecordProgress(call.ctx)

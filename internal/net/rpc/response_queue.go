@@ -50,7 +50,7 @@ func (c *serverCall) acquireResponseBytes(ctx context.Context, limit *semaphore.
 	activity := &c.budget.responseActivity
 	defer clock.BeginQueueWait(ctx, activity.getAdvanceTime)()
 	if time.Since(activity.getAdvanceTime()) < serverTickInterval && !c.connection.writer.isFull() {
-		c.connection.sendProgress(c.header.callID)
+		c.connection.sendProgress(c.header.callID, progressAdvance)
 	}
 	return limit.Acquire(ctx, byteCount)
 }

@@ -46,6 +46,8 @@ type serverConnection struct {
 
 	mutex sync.Mutex
 	calls map[uint64]runningCall
+	// progressReportTime is the time of the last report for all calls.
+	progressReportTime time.Time
 }
 
 // runningCall is a call whose handler has not returned.
@@ -249,10 +251,12 @@ func (c *serverConnection) registerCall(callID uint64) (context.Context, error) 
 
 func (c *serverConnection) unregisterCall(callID uint64) {
 	c.mutex.Lock()
-	cancelCall := c.calls[callID].cancel
+	call, reportTime := c.calls[callID], c.progressReportTime
 	delete(c.calls, callID)
 	c.mutex.Unlock()
-	cancelCall()
+	call.cancel()
+	// The caller's next request may continue the same wait, so it must learn of each advance.
+	c.reportCallProgress(callID, call.progress, reportTime)
 }
 
 func (c *serverConnection) sendFrame(frame outgoingFrame) {

@@ -33,8 +33,7 @@ type serverLiveness struct {
 	// These fields belong to the server's monitor.
 	lastTransferCount uint64
 	inactiveTickCount int
-	// progressReportTime is the time of the last report, at which the socket's receiveCount was reportedReceiveCount.
-	progressReportTime   time.Time
+	// reportedReceiveCount is the socket's receiveCount at the last report.
 	reportedReceiveCount uint64
 	// checkedCallID is the value of arrivingCallID at the last report.
 	checkedCallID uint64
