@@ -18,6 +18,9 @@ import (
 // minSessionLifetime is the least time from the start of a successful heartbeat to the expiry of its session.
 const minSessionLifetime = 8 * time.Second
 
+// blockingPollInterval separates the calls of BlockableCache.IsBlocked during a Refresh.
+const blockingPollInterval = 50 * time.Millisecond
+
 // ContentVersion identifies a state of a file's bytes, and holds its size.
 type ContentVersion = wire.HeaderVersion
 
@@ -31,7 +34,7 @@ func (a *Attributes) GetContentVersion() ContentVersion {
 
 // Cache holds a file's size or bytes, and uses them without a call to this package.
 type Cache interface {
-	// Refresh returns once the cache holds nothing older than version. A change by another client returns only afterwards.
+	// Refresh returns once the cache holds nothing older than version. A change by another client returns only afterwards. Calls can overlap.
 	Refresh(ctx context.Context, version ContentVersion) error
 	// Expire disables the cache until the next Refresh, because other clients are about to stop waiting for it.
 	Expire()
@@ -126,12 +129,55 @@ func (s *CacheSet) Expire() {
 	workers.Wait()
 }
 
-// IsBlocked implements kvclient.Subscriber.
-func (s *CacheSet) IsBlocked() bool {
-	return slices.ContainsFunc(*s.caches.Load(), func(cache Cache) bool {
-		blockable, isBlockable := cache.(BlockableCache)
-		return isBlockable && blockable.IsBlocked()
-	})
+// ExpireBlocked implements kvclient.Subscriber. An expiry of mapped pages can lose a direct read into them, so one cache never causes that of another.
+func (s *CacheSet) ExpireBlocked(ctx context.Context, version ContentVersion) bool {
+	caches := *s.caches.Load()
+	if !slices.ContainsFunc(caches, isCacheBlocked) {
+		return false
+	}
+	var workers errgroup.Group
+	isBlocked := make([]bool, len(caches))
+	for index, cache := range caches {
+		workers.Go(func() (err error) {
+			isBlocked[index], err = refreshUnlessBlocked(ctx, cache, version)
+			return err
+		})
+	}
+	if workers.Wait() != nil || ctx.Err() != nil {
+		return false
+	}
+	var expiries sync.WaitGroup
+	for index, cache := range caches {
+		if isBlocked[index] {
+			expiries.Go(cache.Expire)
+		}
+	}
+	expiries.Wait()
+	return true
+}
+
+func isCacheBlocked(cache Cache) bool {
+	blockable, isBlockable := cache.(BlockableCache)
+	return isBlockable && blockable.IsBlocked()
+}
+
+// refreshUnlessBlocked returns once cache has version or is blocked, or ctx has ended. It does not wait for the end of a blocked Refresh.
+func refreshUnlessBlocked(ctx context.Context, cache Cache, version ContentVersion) (isBlocked bool, _ error) {
+	if isCacheBlocked(cache) {
+		return true, nil
+	}
+	result := make(chan error, 1)
+	go func() { result <- cache.Refresh(ctx, version) }()
+	for !isCacheBlocked(cache) {
+		select {
+		case err := <-result:
+			return false, err
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-time.After(blockingPollInterval):
+		}
+	}
+	return true, nil
 }
 
 // GetRegistrationKey implements kvclient.Subscriber.

@@ -199,3 +199,59 @@ func TestConcurrentConfirmationsTimeOutTogether(t *testing.T) {
 		require.LessOrEqual(t, time.Since(startTime), cluster.kv.GetTimeout(), "virtual time")
 	})
 }
+
+// addBlockedCache returns a subscribed cache of the file, which is blocked until the end of the test.
+func (c *testClient) addBlockedCache(path string) *blockedCache {
+	cache := &blockedCache{testCache: &testCache{}}
+	cache.set = c.AddCache(c.openFile(path).GetInode(), cache)
+	require.NoError(c.t, getError(cache.set.Confirm(c.t.Context(), fs.ContentVersion{}, true)))
+	time.Sleep(3 * time.Second)
+	cache.isBlocked.Store(true)
+	c.t.Cleanup(func() {
+		cache.isBlocked.Store(false)
+		cache.set.RemoveCache(cache)
+		time.Sleep(time.Second)
+	})
+	return cache
+}
+
+// U2
+func TestOwnChangeExpiresNoBlockedCache(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		file, cache := client.openFile("file"), client.addBlockedCache("file")
+		appendAndCheck(t, file)
+		time.Sleep(10 * time.Second)
+		require.Zero(t, cache.countExpiries())
+	})
+}
+
+// advancingCache is a testCache whose Refresh advances for delay.
+type advancingCache struct {
+	*testCache
+	delay time.Duration
+}
+
+func (c *advancingCache) Refresh(ctx context.Context, version fs.ContentVersion) error {
+	time.Sleep(c.delay)
+	return c.testCache.Refresh(ctx, version)
+}
+
+// U2
+func TestBlockedCacheExpiresNoOtherCache(t *testing.T) {
+	for _, delay := range []time.Duration{0, 3 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+				blocked, other := reader.addBlockedCache("file"), &advancingCache{&testCache{}, delay}
+				other.set = reader.AddCache(file.GetInode(), other)
+				defer time.Sleep(2 * delay)
+				defer other.set.RemoveCache(other)
+				for range 3 {
+					require.Less(t, appendAndCheck(t, file, blocked.testCache, other.testCache), delay+wire.SubscriptionDuration)
+				}
+				require.Zero(t, other.countExpiries())
+			})
+		})
+	}
+}

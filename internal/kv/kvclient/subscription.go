@@ -20,8 +20,9 @@ type Subscriber interface {
 	// Expire disables the cache, because writers are about to stop waiting for it. It can overlap
 	// Refresh, and is followed by one when the subscription has been renewed.
 	Expire()
-	// IsBlocked reports whether Refresh may be waiting for a read that the cluster does not answer.
-	IsBlocked() bool
+	// ExpireBlocked overlaps a slow Refresh, with which ctx ends. If that may be waiting for a read that the cluster does not answer,
+	// it disables the blocked parts of the cache as Expire would, refreshes the others to version, and reports true.
+	ExpireBlocked(ctx context.Context, version wire.HeaderVersion) bool
 	// Register stores clientID and extension in a key under wire.SubscriberPrefix, in the group of the subscription.
 	Register(ctx context.Context, clientID uint64, extension time.Duration) error
 	// GetRegistrationKey returns that key, or nil. Only the leader can delete it before retentionEnd. It must not block.
@@ -51,6 +52,8 @@ type Subscription struct {
 	mutex sync.Mutex
 	// latest is the newest version that the client has seen, and acknowledged is the newest that the cache is known to reflect.
 	latest, acknowledged wire.HeaderVersion
+	// awaited is the newest version for which another client has waited.
+	awaited wire.HeaderVersion
 	// expiry is the time until which writers wait.
 	expiry                    clock.Instant
 	renewalTimer, expiryTimer *time.Timer

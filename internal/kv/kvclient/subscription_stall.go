@@ -12,7 +12,7 @@ import (
 const stalledRefreshDuration = 1200 * time.Millisecond
 
 // runRefresh calls Refresh, which can wait for a read of an unavailable range. The renewals would keep the writers
-// waiting for as long. After stalledRefreshDuration, a blocked subscriber therefore acknowledges each change by an Expire.
+// waiting for as long. After stalledRefreshDuration, a blocked subscriber therefore acknowledges each awaited change by an expiry.
 func (s *Subscription) runRefresh(ctx context.Context, version wire.HeaderVersion) error {
 	ctx, cancel := context.WithCancel(ctx)
 	finished := make(chan struct{})
@@ -32,12 +32,12 @@ func (s *Subscription) runRefresh(ctx context.Context, version wire.HeaderVersio
 func (s *Subscription) acknowledgeByExpiry(ctx context.Context) {
 	s.mutex.Lock()
 	version := s.latest
-	isBehind := !s.isClosed && version.IsAfter(s.acknowledged)
+	// Nobody waits for the client's own changes. The leader repeats a lost notification after each renewal.
+	isAwaited := !s.isClosed && s.awaited.IsAfter(s.acknowledged)
 	s.mutex.Unlock()
-	if !isBehind || !s.subscriber.IsBlocked() {
+	if !isAwaited || !s.subscriber.ExpireBlocked(ctx, version) {
 		return
 	}
-	s.subscriber.Expire()
 	s.mutex.Lock()
 	s.acknowledged = version
 	s.startRefresh()

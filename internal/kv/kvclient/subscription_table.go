@@ -56,6 +56,9 @@ func (s *Subscription) deliverChange(change *wire.Change) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.observeVersion(change.GetVersion())
+	if change.GetVersion().IsAfter(s.awaited) {
+		s.awaited = change.GetVersion()
+	}
 	s.isAwaited, s.wasAwaited = true, true
 	s.startRefresh()
 	return !s.isClosed

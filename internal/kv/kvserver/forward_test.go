@@ -15,12 +15,12 @@ import (
 // idleSubscriber caches nothing, and is never registered.
 type idleSubscriber struct{}
 
-func (idleSubscriber) Refresh(context.Context, wire.HeaderVersion) error     { return nil }
-func (idleSubscriber) Expire()                                               {}
-func (idleSubscriber) Register(context.Context, uint64, time.Duration) error { return nil }
-func (idleSubscriber) IsBlocked() bool                                       { return false }
-func (idleSubscriber) GetRegistrationKey() ([]byte, clock.Instant)           { return nil, clock.Instant{} }
-func (idleSubscriber) ForgetRegistration()                                   {}
+func (idleSubscriber) Refresh(context.Context, wire.HeaderVersion) error      { return nil }
+func (idleSubscriber) Expire()                                                {}
+func (idleSubscriber) Register(context.Context, uint64, time.Duration) error  { return nil }
+func (idleSubscriber) ExpireBlocked(context.Context, wire.HeaderVersion) bool { return false }
+func (idleSubscriber) GetRegistrationKey() ([]byte, clock.Instant)            { return nil, clock.Instant{} }
+func (idleSubscriber) ForgetRegistration()                                    {}
 
 func TestClientCutOffFromLeaderSubscribesThroughFollower(t *testing.T) {
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {

@@ -119,8 +119,8 @@ func (s *sharedSubscription) Refresh(ctx context.Context, version wire.HeaderVer
 // Expire implements kvclient.Subscriber. The subscriptions of the clients end by themselves.
 func (*sharedSubscription) Expire() {}
 
-// IsBlocked implements kvclient.Subscriber.
-func (*sharedSubscription) IsBlocked() bool { return false }
+// ExpireBlocked implements kvclient.Subscriber.
+func (*sharedSubscription) ExpireBlocked(context.Context, wire.HeaderVersion) bool { return false }
 
 // Register implements kvclient.Subscriber. No session deletes the key of a proxy that has failed, so it is marked.
 func (s *sharedSubscription) Register(ctx context.Context, clientID uint64, extension time.Duration) error {

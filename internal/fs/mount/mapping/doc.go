@@ -31,7 +31,8 @@
 //     of other mounts, but only while no update of its file runs, because theirs can do the same.
 //  3. An expiry waits for writebacks, and so for nothing that needs the cluster.
 //  4. A page read waits for the commits of its pages, and for the cluster.
-//  5. An update waits for page reads, commits and writebacks. It never needs the inode lock.
+//  5. An update waits for page reads, commits, writebacks and drops. It never needs the inode lock.
+//     A drop interrupts it, and waits only for the notifications and retrievals in progress.
 //  6. msync holds the inode lock, and waits for the updates of other mounts. A flush waits for that lock.
 //
 // Lock order: mappedFile.updateSlot, sizeMutex, commitLock or copyBudget.spillMutex, Server.mutex, mappedFile.mutex.

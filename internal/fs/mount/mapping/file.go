@@ -250,5 +250,8 @@ func (f *mappedFile) callKernel(flags int, function func(descriptor int) error) 
 // dropPages writes back and drops the pages of interval. It waits for no page read.
 func (f *mappedFile) dropPages(interval pagereads.Interval) {
 	s := f.server
-	f.reads.DropPages(interval, pagereads.SkipAll, s.tasks, func(offset, length int64) { s.connection.InvalidatePages(f.nodeID, offset, length) })
+	f.reads.DropPages(interval, pagereads.SkipAll, s.tasks, func(offset, length int64) {
+		defer f.interruptUpdates(pagereads.Interval{Offset: offset, EndOffset: offset + length})()
+		s.connection.InvalidatePages(f.nodeID, offset, length)
+	})
 }

@@ -1,72 +1,134 @@
 package mapping
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
+// maxStoreThreadCount bounds the concurrent notifications of one call of updateInPlace. A page can need 2,048 of them.
+const maxStoreThreadCount = 4
+
+// errInterruptedUpdate repeats the update of an interval after a drop.
+var errInterruptedUpdate = errors.New("a drop has interrupted the update of a page")
+
+// inPlaceState is the part of mappedFile that describes the updates in place.
+type inPlaceState struct {
+	// pendingUpdates is keyed by the offset of the page. The updates of one page never overlap.
+	pendingUpdates map[int64]*pageUpdate
+	// interruptionCount counts the running invalidations, during which no notification starts. It changes under the mutex.
+	interruptionCount atomic.Int32
+	// commitWaiterCount counts the calls of updateCopies that wait for commitLock.
+	commitWaiterCount atomic.Int32
+}
+
 // pageUpdate is the part of an updated copy that the kernel has yet to get.
 type pageUpdate struct {
-	page           *pageCopy
-	offset         int64
-	supplySequence uint64
-	runs           []byteRun
+	page   *pageCopy
+	offset int64
+	runs   []byteRun
+	// formerData and formerLength are those of page before the update.
+	formerData   []byte
+	formerLength int
+	// buffer is nil until the notifications start.
+	buffer *storeBuffer
 }
 
 // updateInPlace stores the changed bytes of interval in the kernel's pages, whose other bytes keep their stores.
 // It uses notifications, because a write to the mapping inode would need the lock that msync holds.
 func (f *mappedFile) updateInPlace(ctx context.Context, interval pagereads.Interval) error {
-	_ = f.server.spillCopies() // Only a page read can be refused.
-	updates, err := f.updateCopies(ctx, interval)
-	defer f.beginBlockingStep()()
-	for _, update := range updates {
-		err = errors.Join(err, describeKernelError("update a page", f.inode, f.storeRuns(update)))
-		f.mutex.Lock()
-		f.pages.endUpdate(update.page)
-		f.changed.Broadcast()
-		f.mutex.Unlock()
-	}
-	if err != nil && len(updates) > 0 {
-		f.dropPages(interval)
-	}
-	return err
-}
-
-// storeRuns gives the runs of update to the kernel, unless that reads their page again first. A program can
-// then see the new bytes and replace them at once, and a later notification would undo its store.
-func (f *mappedFile) storeRuns(update pageUpdate) error {
-	buffer, err := acquireStoreBuffer()
-	if err != nil {
-		return err
-	}
-	defer buffer.release()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.pages.copies[update.offset] != update.page || update.page.supplySequence != update.supplySequence {
-		return nil
-	}
-	if f.runningStores == nil {
-		f.runningStores = map[*storeBuffer]int64{}
-	}
-	f.runningStores[buffer] = update.offset
-	defer delete(f.runningStores, buffer)
-	// The notification of an earlier update can get the lock of the page after this one.
-	for running, offset := range f.runningStores {
-		if offset == update.offset {
-			err = errors.Join(err, running.setContent(update.page.data))
+	for {
+		if err := f.waitForInvalidations(ctx); err != nil {
+			return err
+		}
+		_ = f.server.spillCopies() // Only a page read can be refused.
+		updates, err := f.updateCopies(ctx, interval)
+		if err := cmp.Or(err, f.storeUpdates(updates)); !errors.Is(err, errInterruptedUpdate) {
+			return err
 		}
 	}
-	f.mutex.Unlock()
-	for runs := update.runs; err == nil && len(runs) > 0; runs = runs[1:] {
-		err = f.server.connection.StorePages(f.nodeID, update.offset+int64(runs[0].startIndex), buffer.memory[runs[0].startIndex:runs[0].endIndex])
+}
+
+func (f *mappedFile) waitForInvalidations(ctx context.Context) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for f.interruptionCount.Load() > 0 {
+		if err := f.changed.Wait(ctx, &f.mutex); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *mappedFile) storeUpdates(updates []*pageUpdate) error {
+	defer f.beginBlockingStep()()
+	var workers errgroup.Group
+	workers.SetLimit(maxStoreThreadCount)
+	for _, update := range updates {
+		workers.Go(func() error { return f.storeRuns(update) })
+	}
+	return workers.Wait()
+}
+
+// storeRuns gives the runs of update to the kernel and ends it, unless the kernel reads their page again first.
+// A program can then see the new bytes and replace them at once, and a later notification would undo its store.
+func (f *mappedFile) storeRuns(update *pageUpdate) error {
+	buffer, err := acquireStoreBuffer()
+	if err == nil {
+		defer buffer.release()
 	}
 	f.mutex.Lock()
-	if _, isRunning := f.runningStores[buffer]; !isRunning {
-		return nil
+	defer f.mutex.Unlock()
+	if f.pendingUpdates[update.offset] != update {
+		return update.getResult()
 	}
-	return err
+	if f.pages.copies[update.offset] != update.page {
+		update.runs = nil // The kernel no longer has the page.
+	} else if err == nil {
+		update.buffer, err = buffer, buffer.setContent(update.page.data)
+	}
+	runs := update.runs
+	f.mutex.Unlock()
+	for err == nil && len(runs) > 0 && f.interruptionCount.Load() == 0 {
+		if err = f.storeBytes(update.offset+int64(runs[0].startIndex), buffer.memory[runs[0].startIndex:runs[0].endIndex]); err == nil {
+			runs = runs[1:]
+		}
+	}
+	f.mutex.Lock()
+	if f.pendingUpdates[update.offset] != update {
+		return update.getResult()
+	}
+	if f.endUpdateLocked(update, runs); err != nil {
+		return describeKernelError("update a page", f.inode, err)
+	}
+	f.recordPageUpdateLocked()
+	return update.getResult()
+}
+
+// getResult requires the mutex, and that u has ended.
+func (u *pageUpdate) getResult() error {
+	if len(u.runs) > 0 {
+		return errInterruptedUpdate
+	}
+	return nil
+}
+
+// endUpdateLocked ends update, of which the kernel has not got omittedRuns. The copy returns to their former bytes,
+// which a writeback would otherwise take for stores that undo the change.
+func (f *mappedFile) endUpdateLocked(update *pageUpdate, omittedRuns []byteRun) {
+	delete(f.pendingUpdates, update.offset)
+	if update.runs = omittedRuns; len(omittedRuns) > 0 {
+		update.page.revertRuns(omittedRuns, update.formerData, update.formerLength)
+		f.pages.setFingerprint(update.offset, unknownFingerprint)
+	}
+	f.pages.endUpdate(update.page)
+	f.changed.Broadcast()
 }
 
 // endUpdatesLocked precedes the supply of the page at pageOffset, whose lock its page read holds.
@@ -74,19 +136,70 @@ func (f *mappedFile) endUpdatesLocked(pageOffset int64) {
 	if page := f.pages.copies[pageOffset]; page != nil && page.retrievalCount > 0 && page.length > 0 {
 		f.recordFailureLocked(errUndecidedStore)
 	}
-	for buffer, offset := range f.runningStores {
-		if offset == pageOffset {
-			if err := buffer.cancelStores(); err != nil {
-				f.recordFailureLocked(err)
-			}
-			delete(f.runningStores, buffer)
+	update := f.pendingUpdates[pageOffset]
+	if update == nil {
+		return
+	}
+	if update.buffer != nil {
+		if err := update.buffer.cancelStores(); err != nil {
+			f.recordFailureLocked(err)
 		}
+	}
+	f.endUpdateLocked(update, nil)
+}
+
+// interruptUpdates precedes an invalidation of interval, which resume must follow. A writeback during a notification
+// is answered before its retrieval, which would find the page dropped. So this waits until neither is in progress.
+// They wait only for the lock of their page, which the invalidation needs too.
+func (f *mappedFile) interruptUpdates(interval pagereads.Interval) (resume func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.interruptionCount.Add(1)
+	for _, update := range f.pendingUpdates {
+		if update.buffer == nil {
+			f.endUpdateLocked(update, update.runs)
+		}
+	}
+	for hasPageIn(f.pendingUpdates, interval) || f.hasLateRetrievalLocked(interval) {
+		_ = f.changed.Wait(context.Background(), &f.mutex) // The end of the connection ends both.
+	}
+	return func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.interruptionCount.Add(-1)
+		f.changed.Broadcast()
 	}
 }
 
+// hasPageIn reports whether pages, which is keyed by offset, has a page of interval.
+func hasPageIn[Value any](pages map[int64]Value, interval pagereads.Interval) bool {
+	for offset := range pages {
+		if interval.Overlaps(pagereads.Interval{Offset: offset, EndOffset: offset + pageLength}) {
+			return true
+		}
+	}
+	return false
+}
+
+// InterceptStores makes function precede each notification that updates bytes of a page of nodeID. Its error replaces that notification.
+func (s *Server) InterceptStores(function func(nodeID uint64) error) {
+	s.storeInterceptor.Store(&function)
+}
+
+func (f *mappedFile) storeBytes(offset int64, data []byte) error {
+	if intercept := f.server.storeInterceptor.Load(); intercept != nil {
+		if err := (*intercept)(f.nodeID); err != nil {
+			return err
+		}
+	}
+	return f.server.connection.StorePages(f.nodeID, offset, data)
+}
+
 // updateCopies reads interval into the copies of its pages.
-func (f *mappedFile) updateCopies(ctx context.Context, interval pagereads.Interval) (updates []pageUpdate, _ error) {
+func (f *mappedFile) updateCopies(ctx context.Context, interval pagereads.Interval) (updates []*pageUpdate, _ error) {
+	endWait := holdCount(&f.commitWaiterCount)
 	f.commitLock.Lock()
+	endWait()
 	defer f.commitLock.Unlock()
 	f.mutex.Lock()
 	sequence := f.pages.sequence
@@ -110,6 +223,12 @@ func (f *mappedFile) updateCopies(ctx context.Context, interval pagereads.Interv
 	if pagereads.RoundUp(view.GetSize()) < interval.EndOffset {
 		return nil, errOutdatedSnapshot // A truncation has removed a page, which the next attempt drops.
 	}
+	if f.interruptionCount.Load() > 0 {
+		return nil, errInterruptedUpdate
+	}
+	if f.recordPageUpdateLocked(); f.pendingUpdates == nil {
+		f.pendingUpdates = map[int64]*pageUpdate{}
+	}
 	for offset, content := range splitPages(data[:length], interval.Offset) {
 		page, err := f.loadCopyLocked(offset)
 		if err != nil {
@@ -126,8 +245,12 @@ func (f *mappedFile) updateCopies(ctx context.Context, interval pagereads.Interv
 			}
 		}
 		f.pages.setFingerprint(offset, fingerprint)
-		if runs := f.pages.updateCopy(offset, content); len(runs) > 0 {
-			updates = append(updates, pageUpdate{page, offset, page.supplySequence, runs})
+		if len(content) == page.length && bytes.Equal(content, page.data) {
+			continue
+		}
+		update := &pageUpdate{page: page, offset: offset, formerData: bytes.Clone(page.data), formerLength: page.length}
+		if update.runs = f.pages.updateCopy(offset, content); len(update.runs) > 0 {
+			updates, f.pendingUpdates[offset] = append(updates, update), update
 		}
 	}
 	return updates, nil

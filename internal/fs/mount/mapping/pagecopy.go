@@ -3,7 +3,7 @@ package mapping
 // pageCopy holds a page as the kernel has it, without the stores that it has yet to write back.
 type pageCopy struct {
 	data []byte
-	// length counts the bytes that are within the file. The others are zero in data, and a store to them is ignored.
+	// length counts the bytes that are within the file. A store to the others is ignored.
 	length int
 	// supplySequence and updateSequence are pageTable.sequence at the last page read and the last update.
 	supplySequence, updateSequence uint64
@@ -87,4 +87,12 @@ func (p *pageCopy) applyUpdate(content []byte) (runs []byteRun) {
 	}
 	p.length = len(content)
 	return runs
+}
+
+// revertRuns undoes the last runs of applyUpdate, before which the copy had formerData and formerLength.
+func (p *pageCopy) revertRuns(runs []byteRun, formerData []byte, formerLength int) {
+	for _, run := range runs {
+		copy(p.data[run.startIndex:run.endIndex], formerData[run.startIndex:])
+	}
+	p.length = min(p.length, formerLength)
 }

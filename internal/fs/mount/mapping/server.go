@@ -58,7 +58,8 @@ type Server struct {
 	writebackCount atomic.Int32
 	writableFiles  writableFiles
 	// readCount counts the page reads.
-	readCount atomic.Uint64
+	readCount        atomic.Uint64
+	storeInterceptor atomic.Pointer[func(nodeID uint64) error]
 
 	mutex sync.RWMutex
 	// These hold the same files: the open ones, and the closed ones that the kernel may still cache.

@@ -4,6 +4,7 @@ package mapping
 // with that of the file, which needs only the extents. A change of the attributes alone therefore touches no page.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
@@ -21,9 +23,10 @@ const (
 	maxScanCount  = 8
 	// stalledStepDuration exceeds the usual duration of a step in the kernel.
 	stalledStepDuration = 20 * time.Millisecond
-	// An update counts as blocked after maxStepDuration without progress, or after maxUpdateDuration.
-	maxStepDuration   = time.Second
-	maxUpdateDuration = 8 * time.Second
+	// An update counts as blocked after maxStepDuration without progress, however long it has run. If the pages can have
+	// stores, that takes maxWritableStepDuration, which exceeds a failover: their expiry can lose a direct read into them.
+	maxStepDuration         = time.Second
+	maxWritableStepDuration = 5 * time.Second
 )
 
 // errOutdatedSnapshot restarts an update.
@@ -37,13 +40,15 @@ type updateState struct {
 	updatedVersion fs.ContentVersion
 	// refreshedPeriod is the period of the last refresh.
 	refreshedPeriod fs.CachePeriod
-	// These are zero unless an update is running.
-	updateStartTime, updateProgressTime time.Time
+	isUpdating      bool
+	// updateProgressTime is the start of the running update, or the end of its last step.
+	updateProgressTime time.Time
+	// pageUpdateTime is when an update has last compared or changed the bytes of a page. It needs no mutex.
+	pageUpdateTime atomic.Pointer[time.Time]
 	// blockingStepCount counts the steps of beginBlockingStep, of which the last began at blockingStepTime.
 	blockingStepCount atomic.Int32
 	blockingStepTime  time.Time
-	// runningStores has the offset of the page for each call of storeRuns that has not been canceled.
-	runningStores map[*storeBuffer]int64
+	inPlaceState
 }
 
 // Refresh implements fs.Cache.
@@ -102,7 +107,25 @@ func (f *mappedFile) showChanges(ctx context.Context) error {
 func (f *mappedFile) IsBlocked() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return !f.updateStartTime.IsZero() && (time.Since(f.updateProgressTime) > maxStepDuration || time.Since(f.updateStartTime) > maxUpdateDuration)
+	if f.isWritableLocked() {
+		return f.isUpdateStalledLocked(maxWritableStepDuration)
+	}
+	return f.isUpdateStalledLocked(maxStepDuration)
+}
+
+// isUpdateStalledLocked reports whether an update has been running without progress for over duration.
+func (f *mappedFile) isUpdateStalledLocked(duration time.Duration) bool {
+	return f.isUpdating && time.Since(f.updateProgressTime) > duration
+}
+
+// recordPageUpdateLocked records progress that also restarts the timeouts of the calls that wait for an update.
+func (f *mappedFile) recordPageUpdateLocked() {
+	f.updateProgressTime = time.Now()
+	f.pageUpdateTime.Store(new(f.updateProgressTime))
+}
+
+func (f *mappedFile) getPageUpdateTime() time.Time {
+	return *cmp.Or(f.pageUpdateTime.Load(), new(time.Time))
 }
 
 // beginBlockingStep precedes a step that can wait for the reply to a writeback.
@@ -117,14 +140,13 @@ func (f *mappedFile) beginBlockingStep() (end func()) {
 func (f *mappedFile) hasStalledStep() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.blockingStepCount.Load() > 0 && time.Since(f.blockingStepTime) > stalledStepDuration ||
-		!f.updateStartTime.IsZero() && time.Since(f.updateProgressTime) > maxStepDuration/4
+	return f.blockingStepCount.Load() > 0 && time.Since(f.blockingStepTime) > stalledStepDuration || f.isUpdateStalledLocked(maxStepDuration/4)
 }
 
-func (f *mappedFile) setUpdateStartTime(startTime time.Time) {
+func (f *mappedFile) setUpdating(isUpdating bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.updateStartTime, f.updateProgressTime = startTime, startTime
+	f.isUpdating, f.updateProgressTime = isUpdating, time.Now()
 }
 
 // updatePages returns once the size, the end of the file and the pages of changed are no older than the call.
@@ -153,6 +175,7 @@ func (f *mappedFile) runUpdate(ctx context.Context, changed pagereads.Interval, 
 		return nil
 	}
 	defer f.release(ctx)
+	defer clock.BeginQueueWait(ctx, f.getPageUpdateTime)()
 	if err := f.updateSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -160,8 +183,8 @@ func (f *mappedFile) runUpdate(ctx context.Context, changed pagereads.Interval, 
 	if !isNeeded() {
 		return nil
 	}
-	f.setUpdateStartTime(time.Now())
-	defer f.setUpdateStartTime(time.Time{})
+	f.setUpdating(true)
+	defer f.setUpdating(false)
 	for {
 		if err := f.attemptUpdate(ctx, changed); !errors.Is(err, errOutdatedSnapshot) {
 			return err
@@ -223,6 +246,9 @@ func (f *mappedFile) updateSpan(ctx context.Context, span pagereads.Interval) er
 		endStep := f.beginBlockingStep()
 		f.dropPages(interval)
 		endStep()
+		f.mutex.Lock()
+		f.recordPageUpdateLocked()
+		f.mutex.Unlock()
 	}
 	for ; err == nil && len(copied) > 0; copied = copied[1:] {
 		err = f.updateInPlace(ctx, copied[0])

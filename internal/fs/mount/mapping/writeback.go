@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,15 +18,14 @@ const blockingPollInterval = 2 * time.Millisecond
 // maxHeldWritebackCount is the number of slots that writebacks keep while the drop of another file may need them.
 const maxHeldWritebackCount = 8
 
-// errUndecidedStore reports a possible loss: a writeback had the former value of an updated byte, which a program may have stored again.
-var errUndecidedStore = errors.New("a page was dropped between its writeback and the comparison with a concurrent write")
-
 // writebackState is the part of mappedFile that holds the stores between their writeback and their commit.
 type writebackState struct {
 	// commits holds the queued and running commits, in the order of their writebacks.
 	commits []*commit
 	// writebacks has a channel for each writeback, which is closed when all its commits have ended.
 	writebacks []chan struct{}
+	// lateRetrievals holds the running retrievals whose writebacks have been answered.
+	lateRetrievals map[*retrieval]struct{}
 }
 
 // commit writes the bytes in which data differs from base. It is immutable.
@@ -59,10 +57,9 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 	queued, ambiguousPages := f.queueStoresLocked(credentials, bytes.Clone(data), offset, fromWriteback)
 	f.writebacks, f.isSharedMemory = append(f.writebacks, committed), true
 	f.mutex.Unlock()
+	pending := &retrieval{ambiguousPages}
 	finish := func() {
-		for pageOffset, page := range ambiguousPages {
-			queued = append(queued, f.retrieveStores(credentials, page, pageOffset)...)
-		}
+		queued = append(queued, f.retrieveStores(credentials, pending)...)
 		close(retrieved)
 		_ = f.server.spillCopies()                   // Only a page read can be refused.
 		_ = waitForAll(context.Background(), queued) // Each commit has a timeout.
@@ -78,20 +75,9 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 	isDropping := func() bool {
 		return f.runningExpiryCount.Load() > 0 || f.server.dropCount.Load() > 0 && f.server.writebackCount.Load() > maxHeldWritebackCount
 	}
-	if waitUnless(retrieved, func() bool { return f.isStoringAny(ambiguousPages) }) && waitUnless(committed, isDropping) {
+	if waitUnless(retrieved, func() bool { return f.deferRetrieval(pending) }) && waitUnless(committed, isDropping) {
 		waitUnless(f.getLastPublication(), func() bool { return isDropping() || f.hasStalledStep() })
 	}
-}
-
-func (f *mappedFile) isStoringAny(pages map[int64]*pageCopy) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, page := range pages {
-		if page.isStoring {
-			return true
-		}
-	}
-	return false
 }
 
 // waitUnless reports whether done was closed before isBlocking returned true.
@@ -148,31 +134,6 @@ func (f *mappedFile) queueStoresLocked(credentials fs.Credentials, data []byte, 
 	return queued, ambiguousPages
 }
 
-// retrieveStores queues the stores to the updated bytes of page, which is at offset. If the kernel has dropped the page, it records a failure.
-func (f *mappedFile) retrieveStores(credentials fs.Credentials, page *pageCopy, offset int64) (queued []chan struct{}) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for isDecided := false; !isDecided; {
-		for page.isStoring {
-			_ = f.changed.Wait(context.Background(), &f.mutex) // The end of the connection ends the notification.
-		}
-		supplySequence, updateSequence := page.supplySequence, page.updateSequence
-		f.mutex.Unlock()
-		f.retrievalMutex.Lock()
-		content := f.server.connection.RetrievePages(f.nodeID, offset, pageLength)
-		f.mutex.Lock()
-		f.retrievalMutex.Unlock()
-		isDecided = page.supplySequence == supplySequence && page.updateSequence == updateSequence
-		if isDecided && len(content) > 0 && f.pages.copies[offset] == page {
-			queued, _ = f.queueStoresLocked(credentials, content, offset, fromRetrieval)
-		} else if isDecided && page.length > 0 {
-			f.recordFailureLocked(errUndecidedStore)
-		}
-	}
-	page.retrievalCount--
-	return queued
-}
-
 // runCommit commits c after the earlier commits of its pages.
 func (f *mappedFile) runCommit(credentials fs.Credentials, c *commit, earlier []chan struct{}) {
 	ctx, cancel := f.server.config.NewContext(int64(len(c.data)))
@@ -186,6 +147,9 @@ func (f *mappedFile) runCommit(credentials fs.Credentials, c *commit, earlier []
 	defer f.mutex.Unlock()
 	defer close(c.done)
 	f.commits = slices.DeleteFunc(f.commits, func(other *commit) bool { return other == c })
+	if f.commitWaiterCount.Load() > 0 && err == nil {
+		f.recordPageUpdateLocked()
+	}
 	f.queuePublicationLocked()
 	if err == nil {
 		return
