@@ -19,6 +19,8 @@ type Credentials struct {
 	GroupID uint32
 	// Umask holds the permission bits that a new inode lacks, unless its directory has a default ACL.
 	Umask uint32
+	// ProtectsSymlinks makes a path obey the rule of fs.protected_symlinks.
+	ProtectsSymlinks bool
 	// ListGroups returns the supplementary groups, and may be nil. It is called
 	// only when they decide a check, because they can be costly to obtain.
 	ListGroups func() []uint32
@@ -54,17 +56,19 @@ func (r accessRecord) getScope() CapabilityScope {
 	return CapabilityScope{UserID: new(r.userID), GroupID: new(r.groupID)}
 }
 
-// GetProcessCredentials returns the effective IDs and the groups of this process.
+// GetProcessCredentials returns the effective IDs and the groups of this process, and fs.protected_symlinks of its machine.
 func GetProcessCredentials() (Credentials, error) {
 	groups, err := os.Getgroups()
 	groupIDs := make([]uint32, len(groups))
 	for index, group := range groups {
 		groupIDs[index] = uint32(group)
 	}
+	setting, _ := os.ReadFile("/proc/sys/fs/protected_symlinks") // An unreadable one counts as on, which most distributions set.
 	return Credentials{
-		UserID:     uint32(os.Geteuid()),
-		GroupID:    uint32(os.Getegid()),
-		ListGroups: func() []uint32 { return groupIDs },
+		ProtectsSymlinks: string(setting) != "0\n",
+		UserID:           uint32(os.Geteuid()),
+		GroupID:          uint32(os.Getegid()),
+		ListGroups:       func() []uint32 { return groupIDs },
 	}, err
 }
 

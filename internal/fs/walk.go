@@ -35,6 +35,7 @@ type pathWalk struct {
 	// parent and name are the last entry that the walk looked up.
 	parent       uint64
 	name         string
+	parentAccess accessRecord
 	symlinkCount int
 	entries      []entryVersion
 
@@ -185,13 +186,13 @@ func (w *pathWalk) readSteps(ctx context.Context) (steps []pathStep, err error) 
 func (w *pathWalk) takeStep(step pathStep) (isFinished bool, err error) {
 	access := decodeAccess(w.inode, step.access)
 	if access.getType() == syscall.S_IFLNK && w.parent != 0 && (len(w.names) > 0 || w.followsSymlink) {
-		return false, w.followSymlink(access.target)
+		return false, w.followSymlink(access)
 	}
 	if len(w.names) == 0 && step.access != nil {
 		w.access, w.attributes = access, makeAttributes(access, step.next)
 		return true, nil
 	}
-	if _, err := decodeSearchableDirectory(w.credentials, w.inode, step.access); err != nil {
+	if w.parentAccess, err = decodeSearchableDirectory(w.credentials, w.inode, step.access); err != nil {
 		return true, err
 	}
 	w.parent, w.name, w.names = w.inode, w.names[0], w.names[1:]
@@ -216,7 +217,19 @@ func (w *pathWalk) takeStep(step pathStep) (isFinished bool, err error) {
 	return false, nil
 }
 
-func (w *pathWalk) followSymlink(target string) error {
+// isProtectedSymlink is may_follow_link of Linux, which covers only the last component, and exempts not even root.
+func (w *pathWalk) isProtectedSymlink(link accessRecord) bool {
+	const sharedMode = syscall.S_ISVTX | syscall.S_IWOTH
+	isLast := len(w.names) == 0 || len(w.names) == 1 && w.names[0] == "."
+	return w.credentials.ProtectsSymlinks && isLast && w.parentAccess.mode&sharedMode == sharedMode &&
+		link.userID != w.credentials.UserID && link.userID != w.parentAccess.userID
+}
+
+func (w *pathWalk) followSymlink(link accessRecord) error {
+	if w.isProtectedSymlink(link) {
+		return fmt.Errorf("fs.protected_symlinks forbids following the link %q of user %d in a sticky directory: %w", w.name, link.userID, syscall.EACCES)
+	}
+	target := link.target
 	if w.symlinkCount++; w.symlinkCount > MaxSymlinkCount {
 		return fmt.Errorf("path has more than %d symbolic links: %w", MaxSymlinkCount, syscall.ELOOP)
 	}

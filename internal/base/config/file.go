@@ -24,16 +24,25 @@ func ReadText(input io.Reader) (string, error) {
 	return string(content), err
 }
 
-// ReadTOML decodes the file at path into value. A key that a struct lacks is an error.
-func ReadTOML(path string, value any) error {
+// ReadTextFile is ReadText for the file at path.
+func ReadTextFile(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return fmt.Errorf("read configuration: %w", err)
+		return "", err
 	}
 	defer file.Close()
 	content, err := ReadText(file)
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return content, nil
+}
+
+// ReadTOML decodes the file at path into value. A key that a struct lacks is an error.
+func ReadTOML(path string, value any) error {
+	content, err := ReadTextFile(path)
+	if err != nil {
+		return fmt.Errorf("read configuration: %w", err)
 	}
 	metadata, err := toml.Decode(content, value)
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/certificate/certificatetest"
@@ -131,6 +133,24 @@ func TestCredentialFileIsPrivate(t *testing.T) {
 	_, err := certificate.LoadCredential(path)
 	assert.ErrorContains(t, err, "chmod o-rwx")
 	assertModeAfterSave(0o640)
+}
+
+func TestLoadAcceptsTheEncodingsOfEditors(t *testing.T) {
+	path, saved := filepath.Join(t.TempDir(), "credential.pem"), certificatetest.IssueCredential(t, certificatetest.GenerateAuthority(t), certificate.RoleNode)
+	require.NoError(t, saved.Save(path))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	windowsContent := bytes.ReplaceAll(content, []byte("\n"), []byte("\r\n"))
+	for _, encoding := range []encoding.Encoding{unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		for _, text := range [][]byte{content, windowsContent, bytes.TrimSpace(windowsContent)} {
+			encoded, err := encoding.NewEncoder().Bytes(text)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, encoded, 0o600))
+			loaded, err := certificate.LoadCredential(path)
+			require.NoError(t, err, encoding)
+			assert.Equal(t, saved.GetIdentity(), loaded.GetIdentity())
+		}
+	}
 }
 
 func TestLoadErrorsNameTheirCause(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/nereidfs/nereid/internal/base/atomicfile"
+	"github.com/nereidfs/nereid/internal/base/config"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // LoadCredential reads the file at path, which must not be accessible to all users.
 func LoadCredential(path string) (*Credential, error) {
-	content, err := os.ReadFile(path)
+	content, err := config.ReadTextFile(path)
 	if errors.Is(err, os.ErrPermission) {
 		return nil, fmt.Errorf("load the credential: %w; run the command as the owner of the file", err)
 	} else if err != nil {
@@ -28,7 +29,7 @@ func LoadCredential(path string) (*Credential, error) {
 	if info, err := os.Stat(path); err == nil && info.Mode()&otherUsersMask != 0 {
 		return nil, fmt.Errorf("credential %s holds a private key, and its mode %#o opens it to all users: run 'chmod o-rwx' on it", path, info.Mode().Perm())
 	}
-	credential, err := decodeCredential(content)
+	credential, err := decodeCredential([]byte(content))
 	if err != nil {
 		return nil, fmt.Errorf("credential %s is damaged: %w; remove it and run 'nereid join'", path, err)
 	}

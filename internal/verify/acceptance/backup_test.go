@@ -208,6 +208,47 @@ func TestManualBacksUpWithRclone(t *testing.T) {
 	assert.Equal(t, describeFiles("projects"), describeFiles("restored"))
 }
 
+// TestManualKeepsWhatItsTableSays removes from the descriptions of a random tree what each program is said to lose.
+func TestManualKeepsWhatItsTableSays(t *testing.T) {
+	for _, hasACLs := range []bool{false, true} {
+		t.Run(fmt.Sprint("acls=", hasACLs), func(t *testing.T) {
+			m := startManual(t)
+			generateTree(t, m.getMountPath(0, "projects"), 5, 60)
+			m.runScript("cd /mnt/nereid/projects; mkdir -m 2750 empty; touch privileged 'space '; chmod 1640 'space '; chown 7:7 privileged; chmod 6755 privileged")
+			if hasACLs {
+				m.runClient("acl", "enable")
+				m.control("kill-mount", "0")
+				m.control("start-mount", "0")
+				m.runScript("cd /mnt/nereid/projects; setfacl -m u:5:rw large; setfacl -m u:5:rx,d:u:5:rx empty")
+			}
+			describeTree := func(name, omittedEntries, omittedParts string) map[string]string {
+				descriptions := describeWholeTree(t, m.getMountPath(0, name))
+				maps.DeleteFunc(descriptions, func(_, description string) bool { return regexp.MustCompile(omittedEntries).MatchString(description) })
+				for path, description := range descriptions {
+					descriptions[path] = regexp.MustCompile(omittedParts).ReplaceAllString(description, "")
+				}
+				return descriptions
+			}
+			const sockets, nonUTF8 = `^mode 14\d{4},`, `"[^"]*(\\xff|\\xe9|\x{fffd})[^"]*" ?`
+			const resticLosses = `, data at .*|, target .*|"trusted\.[^"]*" ?|` + nonUTF8
+			m.runScript("restic init")
+			m.runBlock("backups.md", "restic", 0)
+			m.runBlock("backups.md", "restic", 1)
+			assert.Equal(t, describeTree("projects", sockets, resticLosses), describeTree("restored/projects", sockets, resticLosses))
+
+			const specialFiles = `^mode (14|12|2|1)\d{4},`
+			const rcloneLosses = `, data at .*|, \d+ links|, first link "(\\.|[^"\\])*"|` + nonUTF8
+			m.runScript("rm -r /mnt/nereid/restored")
+			m.runBlock("backups.md", "rclone", 0)
+			m.runBlock("backups.md", "rclone", 1)
+			m.runBlock("backups.md", "Permissions with rclone", 0)
+			m.runBlock("backups.md", "Permissions with rclone", 1)
+			m.runScript("find /mnt/nereid/projects/ /mnt/nereid/restored/ -type d -exec touch -d @1 {} +")
+			assert.Equal(t, describeTree("projects", specialFiles, rcloneLosses), describeTree("restored", specialFiles, rcloneLosses))
+		})
+	}
+}
+
 func TestManualKeepsUnicodeEquivalentNamesWithRclone(t *testing.T) {
 	const composedName, decomposedName = "\u00e9", "e\u0301"
 	m := startManual(t)

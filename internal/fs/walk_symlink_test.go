@@ -1,0 +1,37 @@
+package fs_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+func TestPathObeysProtectedSymlinks(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx, owner := cluster.openClient(), t.Context(), makeUser(1000, 1000)
+		client.makeDirectory("target")
+		client.writeFile("target/file", nil)
+		client.makeSymlink("trusted", "target")
+		plainDirectory, err := client.MakeDirectory(ctx, owner, fs.RootInode, "plain", 0o777)
+		require.NoError(t, err)
+		for _, parent := range []uint64{fs.RootInode, plainDirectory.Inode} {
+			require.NoError(t, getError(client.MakeSymlink(ctx, owner, parent, "planted", "/target")))
+		}
+		resolve := func(user fs.Credentials, path string) error {
+			user.ProtectsSymlinks = true
+			return getError(client.ResolvePath(ctx, user, path, true))
+		}
+		for _, path := range []string{"/planted", "/planted/"} {
+			assertErrno(t, syscall.EACCES, resolve(superuser, path))
+			assert.NoError(t, resolve(owner, path))
+			assert.NoError(t, getError(client.ResolvePath(ctx, superuser, path, true)))
+		}
+		for _, path := range []string{"/trusted", "/plain/planted", "/planted/file"} {
+			assert.NoError(t, resolve(makeUser(2000, 2000), path), path)
+		}
+	})
+}
