@@ -14,6 +14,21 @@ func GetCopyMarginBytes(capacityBytes uint64) uint64 {
 	return max(stripeBytes, min(reserveBytes, 2*stripeBytes), reserveBytes/2)
 }
 
+// duplicateFloorPercent is the available share of a node below which it receives no second copy of bytes that a snapshot retains.
+// It is twice the share below which no snapshot is created, so a schedule keeps rotating, which frees the first copies.
+const duplicateFloorPercent = 20
+
+// HasRewriteSpace reports whether a node may receive the bytes of a background rewrite. isRetained means that
+// a snapshot keeps the former bytes, so the rewrite frees nothing.
+func HasRewriteSpace(capacityBytes, usedBytes, availableBytes uint64, isRetained bool) bool {
+	return availableBytes >= GetCopyMarginBytes(capacityBytes) && (!isRetained || HasDuplicateSpace(usedBytes, availableBytes))
+}
+
+// HasDuplicateSpace compares the space of a node or a cluster with duplicateFloorPercent. It omits the space of other programs.
+func HasDuplicateSpace(usedBytes, availableBytes uint64) bool {
+	return availableBytes >= (usedBytes+availableBytes)/100*duplicateFloorPercent
+}
+
 // computeCopyShortage returns the bytes that nodes lack for three copies of files, and
 // for GetCopyMarginBytes on each disk. It is 0 if files have no fragment to rewrite.
 func computeCopyShortage(files FileBytes, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	// A change of more than the available bytes divided by urgentThresholdDivisor
 	// is published at once, so that peers learn in time that a disk is full.
 	urgentThresholdDivisor = 16
+	// maxUnreportedBytes exceeds what background rewrites add to a node between two of its reports.
+	maxUnreportedBytes = 2 << 30
 	// usageCallTimeout is how long FindUsage waits for a node.
 	usageCallTimeout = time.Second
 )
@@ -80,13 +83,30 @@ func (d *Cache) GetSpace() *wire.SpaceResponse {
 
 // CanCopyChunks reports whether a stripe of coded chunks may now be rewritten into the replicated group.
 // Its fragments are freed only later, so the nodes of group can lack the space although all copies fit.
-func (d *Cache) CanCopyChunks(ctx context.Context, group uint64) bool {
-	return !d.GetSpace().LacksSpaceForCopies && !slices.ContainsFunc(d.FindRoute(group).GetRange().GetReplicas(), func(replica *wire.ReplicaDescriptor) bool {
-		usage, _ := d.FindReportedUsage(replica.NodeId)
-		marginBytes := capacity.GetCopyMarginBytes(usage.CapacityBytes)
-		// A report can omit the last second of the rewrite, so this always asks the node.
-		usage, isKnown := d.FindUsage(ctx, replica.NodeId, usage.CapacityBytes)
-		return isKnown && usage.AvailableBytes < marginBytes
+func (d *Cache) CanCopyChunks(ctx context.Context, group uint64, isRetained bool) bool {
+	return !d.GetSpace().LacksSpaceForCopies && d.HasRewriteSpace(ctx, group, isRetained)
+}
+
+// HasRewriteSpace reports whether capacity.HasRewriteSpace holds for each live node of group.
+func (d *Cache) HasRewriteSpace(ctx context.Context, group uint64, isRetained bool) bool {
+	lacksSpace := func(usage payload.Usage, unreportedBytes uint64) bool {
+		return !capacity.HasRewriteSpace(usage.CapacityBytes, usage.UsedBytes+unreportedBytes, usage.AvailableBytes-min(usage.AvailableBytes, unreportedBytes), isRetained)
+	}
+	var doubtfulNodeIDs []uint64
+	for _, replica := range d.FindRoute(group).GetRange().GetReplicas() {
+		if usage, isKnown := d.FindReportedUsage(replica.NodeId); isKnown && lacksSpace(usage, 0) {
+			return false
+		} else if isKnown && lacksSpace(usage, max(maxUnreportedBytes, usage.AvailableBytes/urgentThresholdDivisor)) {
+			doubtfulNodeIDs = append(doubtfulNodeIDs, replica.NodeId)
+		}
+	}
+	// Nodes that share a disk each report all of its available bytes.
+	if isRetained && !capacity.HasDuplicateSpace(d.GetSpace().UsedBytes, d.GetSpace().AvailableBytes) {
+		return false
+	}
+	return !slices.ContainsFunc(doubtfulNodeIDs, func(nodeID uint64) bool {
+		usage, isKnown := d.FindUsage(ctx, nodeID, math.MaxUint64)
+		return isKnown && lacksSpace(usage, 0)
 	})
 }
 

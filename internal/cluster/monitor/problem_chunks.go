@@ -49,7 +49,7 @@ func findSealedRanges(status *Status) []Problem {
 	}
 	if isRewriteBlocked(status) {
 		return []Problem{{"ranges_sealed", SeverityWarning, FormatCount(rangeCount, "coded range") + " waiting for the space to be rewritten as three copies",
-			"Too few nodes or failure domains remain for the erasure code. If this lasts for minutes, delete files, free space on the fullest disks, or add a node.", []string{}}}
+			"Too few nodes or failure domains remain for the erasure code. If this lasts for minutes, delete files or snapshots, free space on the fullest disks, or add a node.", []string{}}}
 	}
 	return []Problem{{"ranges_sealed", SeverityWarning, FormatCount(rangeCount, "coded range") + " being rewritten as three copies",
 		"Too few nodes or failure domains remain for the erasure code, so large files will take about twice the space. Add a node to stop this.", []string{}}}
@@ -58,8 +58,9 @@ func findSealedRanges(status *Status) []Problem {
 // isRewriteBlocked reports whether gossip.Cache.CanCopyChunks is false for any group.
 func isRewriteBlocked(status *Status) bool {
 	nodes := status.indexNodes()
+	hasSnapshot := status.Snapshots != nil && status.Snapshots.Count > 0
 	lacksMargin := func(m NodeStatus) bool {
-		return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes < capacity.GetCopyMarginBytes(m.CapacityBytes)
+		return m.IsLive() && m.CapacityBytes > 0 && !capacity.HasRewriteSpace(m.CapacityBytes, m.UsedBytes, m.AvailableBytes, hasSnapshot)
 	}
 	return status.LacksSpaceForCopies || slices.ContainsFunc(status.Ranges, func(r RangeStatus) bool {
 		return wire.GetSpace(uint64(r.FirstGroup)) == wire.SpaceReplicated && countVoters(r, nodes, lacksMargin) > 0

@@ -251,7 +251,7 @@ func (i *instance) startBackgroundTasks(m *services) {
 	}
 	if !i.config.DisablesMaintenance {
 		config := maintenance.Config{
-			KV: m.router, ScanMarks: m.store.ScanMarks, ListLedRanges: m.listLedRanges, CanCopyChunks: m.gossip.CanCopyChunks,
+			KV: m.router, ScanMarks: m.store.ScanMarks, ListLedRanges: m.listLedRanges, Space: m.gossip,
 			Metrics: &m.maintenanceMetrics, Logger: i.config.Logger,
 		}
 		i.tasks.Go(func() { maintenance.Run(i.lifetime, config) })

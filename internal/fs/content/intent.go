@@ -27,29 +27,12 @@ func (s *Store) DeleteIntents(ctx context.Context, inode uint64, deadExtents []*
 // DeleteIntentsExcept is DeleteIntents for the intents that isRetained rejects.
 // The timestamp that isRetained receives is at most that of the intent's commit (invariant 2).
 func (s *Store) DeleteIntentsExcept(ctx context.Context, inode uint64, deadExtents []*wire.Extent, isRetained func(intent *wire.Extent, timestamp int64) bool) error {
-	parts := func(yield func(*wire.Extent) bool) {
-		for _, extent := range deadExtents {
-			for part := range SplitSource(extent, schema.ChunkSize) {
-				if !yield(part) {
-					return
-				}
-			}
-		}
-	}
-	for batch := range slices.Chunk(slices.Collect(parts), kvclient.MaxBatchLength) {
-		scans := make([]*wire.Read, len(batch))
-		for index, part := range batch {
-			group, key, endKey := getIntentBounds(inode, part)
-			scans[index] = kvclient.ScanKeys(group, key, endKey, 0)
-		}
+	for batch := range slices.Chunk(splitAtChunks(deadExtents), kvclient.MaxBatchLength) {
 		var deletions []*wire.Operation
-		err := s.kv.VisitPages(ctx, scans, func(index int, rows []*wire.Row) error {
-			for _, row := range rows {
-				if intent := locateIntent(row, batch[index]); batch[index].ContainsSource(intent) && !isRetained(intent, getStagingTimestamp(row.Value)) {
-					deletions = append(deletions, kvclient.Delete(row.Group, row.Key))
-				}
+		err := s.visitIntents(ctx, inode, batch, func(intent *wire.Extent, row *wire.Row) {
+			if !isRetained(intent, GetStagingTimestamp(row.Value)) {
+				deletions = append(deletions, kvclient.Delete(row.Group, row.Key))
 			}
-			return nil
 		})
 		if err != nil {
 			return err
@@ -61,8 +44,45 @@ func (s *Store) DeleteIntentsExcept(ctx context.Context, inode uint64, deadExten
 	return nil
 }
 
-// getStagingTimestamp returns 0 for an intent without a request ID, whose key a recovery has written again after its commit.
-func getStagingTimestamp(intent *wire.Value) int64 {
+// HasIntentUpTo reports whether one of the intents exists and has a GetStagingTimestamp of at most timestamp.
+func (s *Store) HasIntentUpTo(ctx context.Context, inode uint64, intents []*wire.Extent, timestamp int64) (hasIntent bool, err error) {
+	for batch := range slices.Chunk(splitAtChunks(intents), kvclient.MaxBatchLength) {
+		err = s.visitIntents(ctx, inode, batch, func(_ *wire.Extent, row *wire.Row) {
+			hasIntent = hasIntent || GetStagingTimestamp(row.Value) <= timestamp
+		})
+		if hasIntent || err != nil {
+			break
+		}
+	}
+	return hasIntent, err
+}
+
+func splitAtChunks(extents []*wire.Extent) (parts []*wire.Extent) {
+	for _, extent := range extents {
+		parts = slices.AppendSeq(parts, SplitSource(extent, schema.ChunkSize))
+	}
+	return parts
+}
+
+// visitIntents visits the intents that lie wholly within one of parts, a batch of the result of splitAtChunks.
+func (s *Store) visitIntents(ctx context.Context, inode uint64, parts []*wire.Extent, visit func(intent *wire.Extent, row *wire.Row)) error {
+	scans := make([]*wire.Read, len(parts))
+	for index, part := range parts {
+		group, key, endKey := getIntentBounds(inode, part)
+		scans[index] = kvclient.ScanKeys(group, key, endKey, 0)
+	}
+	return s.kv.VisitPages(ctx, scans, func(index int, rows []*wire.Row) error {
+		for _, row := range rows {
+			if intent := locateIntent(row, parts[index]); parts[index].ContainsSource(intent) {
+				visit(intent, row)
+			}
+		}
+		return nil
+	})
+}
+
+// GetStagingTimestamp returns 0 for an intent without a request ID, whose key a recovery has written again after its commit.
+func GetStagingTimestamp(intent *wire.Value) int64 {
 	if len(intent.Data) == 0 {
 		return 0
 	}

@@ -90,10 +90,17 @@ type stripePlacer struct {
 	locations *lru.Cache[stripeKey, location]
 }
 
-func newStripePlacer(client *kvclient.Client, chunks *chunkclient.Client, relocation Relocation) *stripePlacer {
+func newStripePlacer(config Config, chunks *chunkclient.Client) *stripePlacer {
 	locations, _ := lru.New[stripeKey, location](maxCachedLocationCount) // Only a non-positive capacity fails.
-	rater := &rangeRater{kv: client, chunks: chunks, router: kvclient.NewRouter(client)}
-	return &stripePlacer{relocation: relocation, rateRange: rater.rateRange, locations: locations}
+	rater := &rangeRater{kv: config.KV, chunks: chunks, router: kvclient.NewRouter(config.KV)}
+	rateRange := func(ctx context.Context, group uint64, failedGroups []uint64) (rangeRating, error) {
+		rating, err := rater.rateRange(ctx, group, failedGroups)
+		if rating.isUsable && config.AdmitsGroup != nil && !config.AdmitsGroup(ctx, group) {
+			rating.isUsable, rating.isHealthy = false, false
+		}
+		return rating, err
+	}
+	return &stripePlacer{relocation: config.Relocation, rateRange: rateRange, locations: locations}
 }
 
 // placeIntent returns request.intent at the source interval that the next attempt must stage, or nil if it knows no usable range.

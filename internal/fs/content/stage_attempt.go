@@ -35,8 +35,10 @@ func (s *staging) newPlacementRequest(intent *wire.Extent, failedAttempts ...*wi
 // storeIntent tries ranges of the space of intent until one acknowledges payload. The key of a failed attempt stays marked.
 func (s *staging) storeIntent(intent *wire.Extent, payload *buffer.Buffer) error {
 	target, err := s.store.placer.placeIntent(s.pieceContext, s.newPlacementRequest(intent))
-	if target == nil {
+	if target == nil && intent.IsCoded {
 		return cmp.Or(err, errNoCodedRange)
+	} else if target == nil {
+		return cmp.Or(err, kvclient.ErrNoSpace) // Only Config.AdmitsGroup makes a replicated range unusable for a first attempt.
 	}
 	for attempts := []*wire.Extent{target}; ; attempts = append(attempts, target) {
 		// findAlternative returns nil if this attempt is the last.

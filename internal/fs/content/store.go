@@ -70,6 +70,9 @@ type Config struct {
 	// IsBackground makes the staged chunks yield to the chunks of clients at each node.
 	IsBackground bool
 	Relocation   Relocation
+	// AdmitsGroup, if not nil, is asked before each intent is sent. Staging avoids the groups that
+	// it refuses, and without another fails with kvclient.ErrNoSpace or chunkclient.ErrNotCoded.
+	AdmitsGroup func(ctx context.Context, group uint64) bool
 }
 
 // Store reads and writes the bytes of files. It is safe for concurrent use.
@@ -107,7 +110,7 @@ func New(config Config) *Store {
 		kv:               config.KV,
 		stagingBudget:    newBudget(config.KV, max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
 		requiresCode:     config.RequiresCode,
-		placer:           newStripePlacer(config.KV, chunks, config.Relocation),
+		placer:           newStripePlacer(config, chunks),
 		appends:          appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
 		inlineBudget:     newBudget(config.KV, inlineBytes),
 		neighborFetches:  semaphore.NewWeighted(maxNeighborFetchCount),

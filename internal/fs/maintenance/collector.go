@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -16,6 +18,9 @@ import (
 type Collector struct {
 	kv    *kvclient.Client
 	store *content.Store
+	// These stage the merges that obey a SpaceChecker: duplicateStore those of bytes that a named snapshot retains.
+	checkedStore, duplicateStore *content.Store
+	uncheckedMerges              *rate.Limiter
 
 	mutex            sync.Mutex
 	compactionStates map[uint64]*compactionState
@@ -25,7 +30,10 @@ type Collector struct {
 
 // NewCollector returns a Collector. store must use client.
 func NewCollector(client *kvclient.Client, store *content.Store) *Collector {
-	return &Collector{kv: client, store: store, compactionStates: map[uint64]*compactionState{}}
+	return &Collector{
+		kv: client, store: store, checkedStore: store, duplicateStore: store,
+		uncheckedMerges: rate.NewLimiter(uncheckedMergeBytesPerSecond, uncheckedMergeBurstBytes), compactionStates: map[uint64]*compactionState{},
+	}
 }
 
 func (c *Collector) listHandlers() []*handler {
@@ -37,10 +45,13 @@ func (c *Collector) listHandlers() []*handler {
 		{name: "compact inline extents", matchRow: matchInodeKey(bytes.Equal, schema.StatKey()), handleRows: compact},
 		{name: "classify released extents", matchRow: matchInodeKey(bytes.HasPrefix, wire.ReleasedExtentPrefix(schema.StatKey())), handleRows: c.classifyReleases},
 		{name: "resolve commits", matchRow: matchInodeKey(bytes.HasPrefix, schema.CommitRecordPrefix()), delay: resolveDelay, sharesDelay: true, handleRows: c.resolveCommits},
-		{name: "collect garbage", matchRow: matchInodeKey(bytes.HasPrefix, schema.GarbageRecordPrefix()), delay: content.RetentionTime, handleRows: c.collectGarbage},
+		{name: "repeat merges", matchRow: matchDeferredMerge, handleRows: c.repeatMerges},
+		{name: "collect garbage", matchRow: matchGarbageRecord, delay: content.RetentionTime, handleRows: c.collectGarbage},
 		{name: "expire view leases", matchRow: matchInodeKey(bytes.HasPrefix, schema.ViewLeasePrefix()), delay: content.LeasePeriod, handleRows: c.expireViewLeases},
 	}
 }
+
+var matchGarbageRecord = matchInodeKey(bytes.HasPrefix, schema.GarbageRecordPrefix())
 
 // matchIntent makes one task of the intents of each request.
 func matchIntent(row *wire.Row) (subject, bool) {

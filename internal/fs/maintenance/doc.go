@@ -13,11 +13,14 @@
 //	old intent       delete it unless its request committed      resolve.go
 //	released extent  find the dead and the sparse intents        release.go
 //	garbage record   delete or rewrite those intents             garbage.go
+//	deferred merge   rewrite sparse intents once there is space  merge.go
 //	header           compact inline extents into intents         compact.go
 //	view lease       delete it if it is no longer renewed        resolve.go
 //
 // Recoding (recode.go) depends on the state of the cluster, so no key is marked for
 // it. It scans the keys of the data ranges that have changed.
+//
+// A rewrite frees the former bytes only later, and none that a named snapshot has, so it leaves space to the clients (rewrite_space.go).
 //
 // Every step is conditional or idempotent, so it may run twice, concurrently, or
 // late on a deposed leader, from a stale row. Package fs gives the argument for

@@ -1,15 +1,9 @@
 package maintenance
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"sort"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -50,8 +44,7 @@ func (c *Collector) collectGarbage(ctx context.Context, inode uint64, rows []*wi
 	if err := c.store.DeleteIntents(ctx, inode, garbage.DeadExtents); err != nil {
 		return err
 	}
-	// A merge only saves space, so a full disk must not keep the records from going.
-	if err := c.mergeIntents(ctx, inode, garbage.SparseExtents); err != nil && !errors.Is(err, kvclient.ErrNoSpace) {
+	if err := c.mergeIntents(ctx, inode, garbage.SparseExtents, getNewestSnapshot(snapshots)); err != nil {
 		return err
 	}
 	return c.kv.CommitByGroup(ctx, recordChanges)
@@ -96,67 +89,4 @@ func (c *Collector) expireViewLeases(ctx context.Context, _ uint64, rows []*wire
 		operations[index] = operation.WithGuards(kvclient.IsUnchanged(row.Value))
 	}
 	return c.kv.CommitByGroup(ctx, operations)
-}
-
-// mergeIntents rewrites what remains of the intents that are still sparse, which releases them.
-func (c *Collector) mergeIntents(ctx context.Context, inode uint64, intents []*wire.Extent) error {
-	slices.SortFunc(intents, func(left, right *wire.Extent) int {
-		return cmp.Or(cmp.Compare(left.Offset, right.Offset), cmp.Compare(left.SourceId, right.SourceId))
-	})
-	merges, ctx := errgroup.WithContext(ctx)
-	merges.SetLimit(kvclient.MaxParallelBatches)
-	// The intents of one window are merged together, because a rewrite may cover the whole window.
-	for len(intents) > 0 {
-		windowEndOffset := content.GetNextBoundary(intents[0].Offset, content.PieceSize)
-		count := sort.Search(len(intents), func(index int) bool { return intents[index].Offset >= windowEndOffset })
-		batch := slices.CompactFunc(intents[:count], (*wire.Extent).HasSameLocation)
-		merges.Go(func() error { return c.mergeWindow(ctx, inode, windowEndOffset-content.PieceSize, batch) })
-		intents = intents[count:]
-	}
-	return merges.Wait()
-}
-
-// mergeWindow merges the intents that begin in the window at offset.
-func (c *Collector) mergeWindow(ctx context.Context, inode uint64, offset int64, intents []*wire.Extent) error {
-	scan := &wire.ExtentScan{Offset: offset, AcceptsCheckpoint: true}
-	for _, intent := range intents {
-		scan.EndOffset = max(scan.EndOffset, content.GetNextBoundary(intent.GetEndOffset()-1, content.PieceSize))
-	}
-	var sources content.SourceAllocator
-	for page, err := range content.ScanExtents(ctx, c.kv.Read, inode, scan) {
-		if err != nil || !content.IsAlive(page.Value) {
-			return err
-		}
-		sparse := slices.DeleteFunc(slices.Clone(intents), func(intent *wire.Extent) bool {
-			return countLiveBytes(intent, page.Extents) >= intent.Length/2
-		})
-		// A source extent may span several intents, and only the sparse ones are worth copying.
-		var extents []*wire.Extent
-		for _, extent := range page.Extents {
-			extents = append(extents, splitAtIntents(extent, sparse)...)
-		}
-		spans := planRewrite(extents, func(extent *wire.Extent) bool {
-			return slices.ContainsFunc(sparse, func(intent *wire.Extent) bool {
-				return intent.SourceId == extent.SourceId && intent.ContainsSource(extent)
-			})
-		})
-		if err := c.store.RewriteSpans(ctx, inode, page, spans, &sources); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// splitAtIntents cuts extent at the bounds of those intents, sorted by offset, that share its source.
-func splitAtIntents(extent *wire.Extent, intents []*wire.Extent) []*wire.Extent {
-	var parts []*wire.Extent
-	for _, intent := range intents {
-		for _, offset := range []int64{intent.Offset, intent.GetEndOffset()} {
-			if intent.SourceId == extent.SourceId && extent.Offset < offset && offset < extent.GetEndOffset() {
-				parts = append(parts, extent.Slice(extent.Offset, offset))
-				extent = extent.Slice(offset, extent.GetEndOffset())
-			}
-		}
-	}
-	return append(parts, extent)
 }

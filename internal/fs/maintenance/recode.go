@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
@@ -20,8 +23,9 @@ const (
 	// recodeInterval is the pause between passes. A stripe is coded only after it has been unchanged for that long.
 	recodeInterval = 10 * time.Second
 	// maxCandidateCount is the number of stripes after which a pass stops scanning to rewrite them.
-	maxCandidateCount = 16 << 10
-	intentPageLength  = 1024
+	maxCandidateCount   = 16 << 10
+	intentPageLength    = 1024
+	deferralLogInterval = 10 * time.Minute
 )
 
 // LedRange is a range that the node leads.
@@ -36,12 +40,17 @@ type LedRange struct {
 // the node leads, so nodes divide the work on one file without coordination.
 type recoder struct {
 	config Config
-	// store may use either space, but only the groups that Config.CanCopyChunks has approved. codedStore may use any coded group.
-	store, codedStore *content.Store
+	// store may use either space, but only the groups that SpaceChecker.CanCopyChunks has approved.
+	// The others may use any coded group with space, and duplicateStore is for bytes that a snapshot retains.
+	store, codedStore, duplicateStore *content.Store
+	limits                            recodeLimits
+	// mustRescan invalidates ranges, whose scans have omitted the deferred intents.
+	mustRescan      bool
+	deferralLogRate rate.Sometimes
 	// ranges is keyed by range ID. Losing it costs only time.
 	ranges map[uint64]*recodeState
 	// candidates is keyed by inode.
-	candidates     map[uint64]stripeSet
+	candidates     map[uint64]*recodeCandidate
 	candidateCount int
 }
 
@@ -53,15 +62,25 @@ type recodeState struct {
 	newestTimestamp int64
 }
 
+// recodeCandidate is a file with stripes to rewrite.
+type recodeCandidate struct {
+	stripes stripeSet
+	// oldestTimestamp is the lowest staging timestamp in stripes.
+	oldestTimestamp int64
+}
+
 // stripeSet maps some groups of one file to the states of their ranges.
 type stripeSet map[uint64]*recodeState
 
 func runRecoder(ctx context.Context, config Config) {
 	store := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache, StagingBytes: schema.StripeSize, Relocation: content.RelocateNever, IsBackground: true})
 	defer store.Close()
-	codedStore := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache, StagingBytes: 2 * schema.ChunkSize, RequiresCode: true, IsBackground: true})
-	defer codedStore.Close()
-	r := &recoder{config: config, store: store, codedStore: codedStore, candidates: map[uint64]stripeSet{}}
+	r := &recoder{
+		config: config, store: store, codedStore: newCodedStore(config, false), duplicateStore: newCodedStore(config, true),
+		candidates: map[uint64]*recodeCandidate{}, deferralLogRate: rate.Sometimes{Interval: deferralLogInterval},
+	}
+	defer r.codedStore.Close()
+	defer r.duplicateStore.Close()
 	for clock.Sleep(ctx, recodeInterval) {
 		r.runPass(ctx)
 	}
@@ -69,6 +88,12 @@ func runRecoder(ctx context.Context, config Config) {
 
 func (r *recoder) runPass(ctx context.Context) {
 	canCode := r.codedStore.GetChunkClient().CanCode(ctx, schema.GetCodedGroup(rand.Uint64(), 0))
+	if r.limits.deferredEndTimestamp != 0 {
+		r.getLimits(ctx)
+	}
+	if r.mustRescan {
+		r.ranges, r.mustRescan = nil, false
+	}
 	previousRanges := r.ranges
 	r.ranges = map[uint64]*recodeState{}
 	for _, led := range r.config.ListLedRanges() {
@@ -98,9 +123,9 @@ func (r *recoder) runPass(ctx context.Context) {
 
 // stripeSummary describes the intents of one file in one group.
 type stripeSummary struct {
-	group, inode    uint64
-	byteCount       int64
-	newestTimestamp int64
+	group, inode                     uint64
+	byteCount                        int64
+	oldestTimestamp, newestTimestamp int64
 	// isRelocated means that the adjacent bytes of the file may be in other groups, so byteCount does not limit a run.
 	isRelocated bool
 }
@@ -115,11 +140,14 @@ func (r *recoder) findCandidates(ctx context.Context, descriptor *wire.RangeDesc
 		case stripe.byteCount == 0 || !descriptor.IsSealed && !stripe.isRelocated && stripe.byteCount < content.MinCodedLength:
 		case !descriptor.IsSealed && stripe.newestTimestamp > idleTimestamp:
 			state.finishedIndex = 0
+		case !descriptor.IsSealed && r.isCodingDeferred(ctx, stripe.oldestTimestamp):
 		default:
-			if r.candidates[stripe.inode] == nil {
-				r.candidates[stripe.inode] = stripeSet{}
+			candidate := r.candidates[stripe.inode]
+			if candidate == nil {
+				candidate = &recodeCandidate{stripes: stripeSet{}, oldestTimestamp: math.MaxInt64}
+				r.candidates[stripe.inode] = candidate
 			}
-			r.candidates[stripe.inode][stripe.group] = state
+			candidate.stripes[stripe.group], candidate.oldestTimestamp = state, min(candidate.oldestTimestamp, stripe.oldestTimestamp)
 			r.candidateCount++
 		}
 	}
@@ -128,11 +156,12 @@ func (r *recoder) findCandidates(ctx context.Context, descriptor *wire.RangeDesc
 		inode, endOffset, isIntent := schema.ParseIntentKey(row.Key)
 		if row.Group != stripe.group || inode != stripe.inode {
 			finishStripe()
-			stripe = stripeSummary{group: row.Group, inode: inode, isRelocated: endOffset > schema.FirstRelocatedOffset}
+			stripe = stripeSummary{group: row.Group, inode: inode, oldestTimestamp: math.MaxInt64, isRelocated: endOffset > schema.FirstRelocatedOffset}
 		}
 		stripe.newestTimestamp = max(stripe.newestTimestamp, row.Value.Timestamp)
 		if isIntent && !row.Value.IsMarked {
 			stripe.byteCount += int64(row.Value.GetPayload().GetLength())
+			stripe.oldestTimestamp = min(stripe.oldestTimestamp, content.GetStagingTimestamp(row.Value))
 		}
 		return nil
 	})
@@ -147,7 +176,7 @@ func (r *recoder) rewriteCandidates(ctx context.Context) {
 			r.logFailure(ctx, err, "inode", inode)
 		}
 		if !isFinished {
-			for _, state := range r.candidates[inode] {
+			for _, state := range r.candidates[inode].stripes {
 				state.finishedIndex = 0
 			}
 		}

@@ -14,9 +14,10 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// recodeFile rewrites the bytes of inode that are in stripes, and reports whether it had none to rewrite.
+// recodeFile rewrites the bytes of inode that are in the stripes of candidate, and reports whether it had none to rewrite.
 // The key of an appended or relocated chunk does not give its file offset, so it reads the whole extent map.
-func (r *recoder) recodeFile(ctx context.Context, inode uint64, stripes stripeSet) (isFinished bool, err error) {
+func (r *recoder) recodeFile(ctx context.Context, inode uint64, candidate *recodeCandidate) (isFinished bool, err error) {
+	stripes := candidate.stripes
 	var windowOffsets []int64
 	scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, OmitsData: true, AcceptsCheckpoint: true}
 	for page, err := range content.ScanExtents(ctx, r.config.KV.Read, inode, scan) {
@@ -31,7 +32,7 @@ func (r *recoder) recodeFile(ctx context.Context, inode uint64, stripes stripeSe
 	var sources content.SourceAllocator
 	for _, offset := range slices.Compact(windowOffsets) {
 		// A lost chunk must not keep the rest of the file where it is.
-		windowError := r.recodeWindow(ctx, inode, offset, stripes, &sources)
+		windowError := r.recodeWindow(ctx, inode, offset, candidate, &sources)
 		if err = cmp.Or(err, windowError); windowError != nil && !errors.Is(windowError, kvclient.ErrBytesMissing) {
 			break
 		}
@@ -40,14 +41,19 @@ func (r *recoder) recodeFile(ctx context.Context, inode uint64, stripes stripeSe
 }
 
 // recodeWindow plans again from the current extents of the schema.StripeSize bytes at offset.
-func (r *recoder) recodeWindow(ctx context.Context, inode uint64, offset int64, stripes stripeSet, sources *content.SourceAllocator) error {
+func (r *recoder) recodeWindow(ctx context.Context, inode uint64, offset int64, candidate *recodeCandidate, sources *content.SourceAllocator) error {
+	stripes, codedStore := candidate.stripes, r.codedStore
+	isRetained := candidate.oldestTimestamp < r.getLimits(ctx).retainedEndTimestamp
+	if isRetained {
+		codedStore = r.duplicateStore
+	}
 	scan := &wire.ExtentScan{Offset: offset, EndOffset: offset + schema.StripeSize, AcceptsCheckpoint: true}
 	for page, err := range content.ScanExtents(ctx, r.config.KV.Read, inode, scan) {
 		if err != nil {
 			return err
 		}
 		spans := planEvacuation(inode, page.Extents, stripes)
-		if len(spans) > 0 && r.config.CanCopyChunks != nil && !r.config.CanCopyChunks(ctx, schema.GetDataGroup(inode, offset)) {
+		if len(spans) > 0 && !r.config.Space.CanCopyChunks(ctx, schema.GetDataGroup(inode, offset), isRetained) {
 			spans = nil // A later pass finds them again.
 		}
 		if err := r.store.RewriteSpans(ctx, inode, page, spans, sources); err != nil {
@@ -59,7 +65,7 @@ func (r *recoder) recodeWindow(ctx context.Context, inode uint64, offset int64, 
 			continue
 		}
 		startTime := time.Now()
-		if err := r.codedStore.RewriteSpans(ctx, inode, page, spans, sources); err != nil {
+		if err := codedStore.RewriteSpans(ctx, inode, page, spans, sources); err != nil {
 			return err
 		}
 		r.config.Metrics.encodedBytes.Add(countSpanBytes(spans))

@@ -30,8 +30,8 @@ type Config struct {
 	ScanMarks ScanMarksFunc
 	// ListLedRanges may be nil, which disables recoding.
 	ListLedRanges func() []LedRange
-	// CanCopyChunks reports whether the replicated group has space for a stripe from a sealed range. If it is nil, all have.
-	CanCopyChunks func(ctx context.Context, group uint64) bool
+	// Space may be nil, which admits every rewrite.
+	Space SpaceChecker
 	// Metrics and Logger may be nil.
 	Metrics *Metrics
 	Logger  *slog.Logger
@@ -43,6 +43,11 @@ func Run(ctx context.Context, config Config) {
 	config.Metrics = cmp.Or(config.Metrics, &Metrics{})
 	store := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache})
 	defer store.Close()
+	config.Space = cmp.Or[SpaceChecker](config.Space, unlimitedSpace{})
+	collector := NewCollector(config.KV, store)
+	collector.checkedStore, collector.duplicateStore = content.New(buildRewriteConfig(config, false)), content.New(buildRewriteConfig(config, true))
+	defer collector.checkedStore.Close()
+	defer collector.duplicateStore.Close()
 	sessions := NewSessionMonitor(config.KV, config.Metrics, config.Logger)
 	measuredConfig := config
 	measuredConfig.ScanMarks = config.Metrics.measureBacklog(config.ScanMarks)
@@ -54,7 +59,7 @@ func Run(ctx context.Context, config Config) {
 		newBatchScheduler(config, "advance the epoch", epochDuration, schema.EpochGroup, isEpochRow, sessions.advanceEpoch),
 		{config: config, interval: batchScanInterval, lastGroup: wire.FirstCodedGroup - 1, handlers: []*handler{sessions.newRemovalHandler()}},
 		newBatchScheduler(config, "reclaim orphans", batchScanInterval, wire.FirstDataGroup-1, isOrphanRow, NewReclaimer(config.KV).reclaimOrphans),
-		{config: measuredConfig, interval: contentScanInterval, lastGroup: math.MaxUint64, handlers: NewCollector(config.KV, store).listHandlers()},
+		{config: measuredConfig, interval: contentScanInterval, lastGroup: math.MaxUint64, handlers: collector.listHandlers()},
 	} {
 		schedulers.Go(func() { s.run(ctx) })
 	}

@@ -87,6 +87,9 @@ func GarbageRecordKey(recordID uint64) []byte {
 	return binary.BigEndian.AppendUint64(GarbageRecordPrefix(), recordID)
 }
 
+// GarbageRecordFieldIsDeferredMerge is 1 in a record that has only sparse extents, whose merge has lacked space.
+const GarbageRecordFieldIsDeferredMerge = 0
+
 // The fields of a view lease.
 const (
 	// ViewLeaseFieldTimestamp is the timestamp of the view's snapshot.
