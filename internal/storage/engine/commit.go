@@ -170,6 +170,12 @@ func (e *Engine) replayLog(flushed checkpoint) error {
 			err = fmt.Errorf("%w: it ends at position %#x, before the flushed batch at %#x", wal.ErrCorrupt, e.GetLogEnd(), position)
 		}
 	}
+	if err == nil {
+		isAttachment := func(record []byte) bool { return len(record) > 0 && record[0] == attachmentTag }
+		if err := e.log.Prune(flushed.replayStart, isAttachment); err != nil {
+			e.config.Logger.Warn("the unused segments of the log stay until its attachments are released", "error", err)
+		}
+	}
 	return err
 }
 
