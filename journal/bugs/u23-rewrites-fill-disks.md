@@ -22,3 +22,22 @@ That also fixes one part of U30: a merge that met `ENOSPC` was dropped, so files
 **Cost.** With a snapshot that is never deleted, coding stops at 20%, and so does the rewrite as copies after the loss of one of six nodes. `status` reports the latter as waiting for space. Near a limit, each intent takes one more request to each of its nodes. A merge has 8 MiB in flight instead of 48.
 
 **Tests.** `TestCodingUnderAScheduleLeavesSpaceAndFinishes`, `TestMergeOfRetainedChunksWaitsForTheDeletionOfTheirSnapshot`, `TestFilesThatAreTruncatedOnFullDisksAreMergedLater`.
+
+## Open: the second copy
+
+A snapshot from before a rewrite still retains the former chunks. `TestSnapshotKeepsNoSecondCopyOfCodedBytes` is an expected failure. None of these designs was built:
+
+| Design | Assessment |
+|---|---|
+| Rewrite nothing that a snapshot has | Under a schedule, no chunk would ever be coded or rewritten after a loss. |
+| Replace the extent in the versions that snapshots read | The state machine would change history, and one intent can be named by many versions. |
+| Keep the source ID in the other space | One coded intent often joins several sources. |
+| **Forward the reads** | The most promising, as follows. |
+
+1. The commit of a rewrite also puts a forwarding record in the inode's group, from the former source intervals to the new ones. It outlives the inode, and waits in the retained index like a garbage record.
+2. Each new intent stores the oldest staging timestamp of those that it replaces, and `GetStagingTimestamp` returns that. It is then retained for every snapshot that could name them.
+3. `retainIntents` deletes an intent that a forwarding record covers wholly.
+4. `SnapshotReader.readExtents` follows the records after `ErrBytesMissing`, repeatedly for a chunk that was rewritten twice.
+5. `fsck` follows them too, both to check the snapshots and to decide which chunks `--repair` may delete.
+
+It needs a new disk format. It also deletes chunks that snapshots name, so a mistake loses data, where the bug costs only space. The simulation's snapshot files are too short to be coded, so it would first need longer ones, and thousands of seeds.

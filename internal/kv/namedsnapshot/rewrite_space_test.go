@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -80,6 +81,27 @@ func TestCodingUnderAScheduleLeavesSpaceAndFinishes(t *testing.T) {
 		for _, file := range files {
 			f.requireContent(snapshot, file.GetInode(), file.expected)
 		}
+	})
+}
+
+func TestSnapshotKeepsNoSecondCopyOfCodedBytes(t *testing.T) {
+	runWithFixture(t, testcluster.Config{NodeCount: 5, CodedRangeCount: 1, RunsPlacement: true}, func(t *testing.T, f *fixture) {
+		file := f.createFile("file", mebibyte)
+		snapshot := f.createSnapshot("snapshot")
+		f.AddNode()
+		f.WaitUntil("the file is coded", func() bool {
+			time.Sleep(time.Second)
+			return f.countChunkBytes(wire.SpaceCoded) >= mebibyte
+		})
+		time.Sleep(time.Minute)
+		f.requireContent(snapshot, file.GetInode(), file.expected)
+		copiedBytes := f.countChunkBytes(wire.SpaceReplicated)
+		knownbug.ExpectFailure(t, "U23", func() error {
+			if copiedBytes > 0 {
+				return fmt.Errorf("the snapshot retains the copies of %d unchanged bytes", copiedBytes)
+			}
+			return nil
+		})
 	})
 }
 
