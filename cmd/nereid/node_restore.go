@@ -63,6 +63,9 @@ func runNodeRestore(options nodeRestoreOptions) error {
 	}
 	fmt.Printf("Restore ID: %v\nNode %v now belongs to cluster %v.\n", result.RestoreID, result.NodeID, result.ClusterID)
 	fmt.Printf("Run 'nereid node restore %s' on every other node of the backup, and then start all of them.\n", arguments)
+	if result.IsDeferred {
+		fmt.Println("The store keeps its older disk format. This version applies the restore when it starts the node, and an earlier one ignores it.")
+	}
 	if len(result.PeerAddresses) > 0 {
 		fmt.Printf("This node waits for those that ran at %s.\n", strings.Join(result.PeerAddresses, ", "))
 	}

@@ -17,9 +17,9 @@ func GetOriginalClusterID(manifest *wire.ClusterManifest) uint64 {
 	return cmp.Or(manifest.GetOriginalClusterId(), manifest.GetClusterId())
 }
 
-// deriveClusterID does not depend on earlier restores, so a command with a wrong restore ID can be corrected by another.
+// DeriveClusterID does not depend on earlier restores, so a command with a wrong restore ID can be corrected by another.
 // A clone gets another ID than a restore, so that no node of a clone can announce it.
-func deriveClusterID(originalClusterID uint64, restore *wire.Restore) uint64 {
+func DeriveClusterID(originalClusterID uint64, restore *wire.Restore) uint64 {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%016x %016x %t", originalClusterID, restore.RestoreId, restore.IsClone))
 	return max(binary.BigEndian.Uint64(digest[:]), 1)
 }
@@ -51,7 +51,7 @@ func markRestored(record *wire.NodeIdentity, restore *wire.Restore) {
 	manifest := record.Manifest
 	formerID := manifest.ClusterId
 	manifest.OriginalClusterId, manifest.IsClone = GetOriginalClusterID(manifest), restore.IsClone
-	manifest.ClusterId = deriveClusterID(manifest.OriginalClusterId, restore)
+	manifest.ClusterId = DeriveClusterID(manifest.OriginalClusterId, restore)
 	nodes := restore.Members
 	if restore.IsClone && record.Restore.GetIsClone() {
 		restore.Members = record.Restore.Members // CheckAddress needs those of the original.

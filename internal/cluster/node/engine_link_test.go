@@ -42,6 +42,9 @@ func openAndCloseStore(config Config) error {
 }
 
 func selectOwnEngines(config Config) error {
+	if _, err := prepareStoppedStore(config); err != nil {
+		return err
+	}
 	db, err := openStoppedEngine(config)
 	if err != nil {
 		return err

@@ -48,7 +48,12 @@ func (m *externalMarker) readLastFrame() (wal.PendingFrame, error) {
 	if err != nil {
 		return wal.PendingFrame{}, err
 	}
-	last, err := readMarkerFile(m.fileSystem, m.filePath, m.keyPath)
+	// A store gets its key before it writes the file. Without one it is from disk format 3 or earlier, and the file from an
+	// upgrade that was undone. That release resets the name if it accepts the store, and otherwise the name reveals the rollback.
+	var last wal.PendingFrame
+	if _, err = m.fileSystem.Stat(m.keyPath); err == nil {
+		last, err = readMarkerFile(m.fileSystem, m.filePath, m.keyPath)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return wal.PendingFrame{}, err
 	}

@@ -134,6 +134,10 @@ func (i *instance) openStore() (err error) {
 	if err := linkEngineDirectory(config); err != nil {
 		return err
 	}
+	restoreOptions, err := loadDeferredRestore(config)
+	if err != nil {
+		return err
+	}
 	engineConfig := buildEngineConfig(config)
 	i.copyDetector.waitForRetry = i.waitForMarkerRetry
 	engineConfig.OnWrite, engineConfig.OnCorruption = i.copyDetector.observeWrite, i.fail
@@ -142,7 +146,10 @@ func (i *instance) openStore() (err error) {
 	}
 	recordEngineOwner(config)
 	recoveredEnd := i.engine.GetLogEnd()
-	if i.identity, i.isFirstStart, err = identity.OpenStore(i.engine, config.FS, storeDirectory); err != nil || i.isFenced() {
+	if i.identity, i.isFirstStart, err = identity.OpenStore(i.engine, config.FS, storeDirectory); err == nil && restoreOptions != nil {
+		_, err = i.applyRestore(*restoreOptions)
+	}
+	if err != nil || i.isFenced() {
 		return err
 	}
 	if err := i.identity.ReserveFence(); err != nil {

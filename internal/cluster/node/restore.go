@@ -30,21 +30,34 @@ type RestoreResult struct {
 	RestoreID, ClusterID, NodeID ID
 	// PeerAddresses has the recorded addresses of the nodes for which the store waits.
 	PeerAddresses []string
+	// IsDeferred reports a store of an older disk format, which it keeps until its next start by this version. PeerAddresses is then empty.
+	IsDeferred bool
 }
 
 // Restore moves the store of a stopped node to a new cluster, which continues from the state of that store.
 // It needs only the directories of config, and can be repeated after an interruption.
 func Restore(config Config, options RestoreOptions) (result RestoreResult, err error) {
 	config = config.applyDefaults()
-	db, err := openStoppedEngine(config)
+	olderLogState, err := prepareStoppedStore(config)
 	if err != nil {
 		return result, err
+	} else if olderLogState != "" {
+		return deferRestore(config, options, olderLogState)
 	}
-	defer func() { err = errors.Join(err, db.Close()) }()
 	i := &instance{config: config}
-	if i.identity, _, err = identity.OpenStore(db, config.FS, getStoreDirectory(config)); err != nil {
+	if i.engine, err = openStoppedEngine(config); err != nil {
 		return result, err
 	}
+	defer func() { err = errors.Join(err, i.engine.Close()) }()
+	if i.identity, _, err = identity.OpenStore(i.engine, config.FS, getStoreDirectory(config)); err != nil {
+		return result, err
+	}
+	return i.applyRestore(options)
+}
+
+// applyRestore needs only config, engine and identity. It replaces any deferred restore.
+func (i *instance) applyRestore(options RestoreOptions) (result RestoreResult, err error) {
+	config, db := i.config, i.engine
 	ranges, err := replication.ReadDescriptors(db)
 	if err != nil {
 		return result, fmt.Errorf("read the ranges of the store: %w", err)
@@ -70,7 +83,7 @@ func Restore(config Config, options RestoreOptions) (result RestoreResult, err e
 		}
 	}
 	slices.Sort(result.PeerAddresses)
-	return result, nil
+	return result, removeDeferredRestore(config)
 }
 
 // Reset retires the store of a stopped node, which then starts as a new member. It returns the new path of the store.
@@ -78,6 +91,12 @@ func Reset(config Config) (staleDirectory string, err error) {
 	config = config.applyDefaults()
 	saved, _ := readMembershipFile(config, getStoreDirectory(config)) // The engine has the node ID too.
 	nodeID := saved.GetNode().GetNodeId()
+	olderLogState, err := prepareStoppedStore(config)
+	if err != nil {
+		return "", err
+	} else if olderLogState != "" && nodeID != 0 {
+		return getStaleDirectory(config, nodeID), retireStore(config, nodeID) // An earlier release can still open it.
+	}
 	db, err := openStoppedEngine(config)
 	if err == nil {
 		var store *identity.Store
@@ -92,28 +111,39 @@ func Reset(config Config) (staleDirectory string, err error) {
 	return getStaleDirectory(config, nodeID), retireStore(config, nodeID)
 }
 
-// openStoppedEngine creates no engine, and refuses that of a running node.
-func openStoppedEngine(config Config) (*engine.Engine, error) {
-	engineConfig := buildEngineConfig(config)
-	engineConfig.FailsWithoutSpace = true
-	engineConfig.OnCorruption = func(error) {} // The read returns the error.
+// prepareStoppedStore links the stores to their own engines, and returns the result of engine.ReadOlderLogState.
+func prepareStoppedStore(config Config) (olderLogState string, err error) {
 	if err := selectEngine(config, getStoreDirectory(config)); err != nil {
-		return nil, err
+		return "", err
 	}
+	engineConfig := buildEngineConfig(config)
 	if _, err := config.FS.Stat(engineConfig.Directory); err != nil {
-		return nil, fmt.Errorf("data directory %s holds no store: %w", config.DataDirectory, err)
+		return "", fmt.Errorf("data directory %s holds no store: %w", config.DataDirectory, err)
 	}
-	db, err := engine.Open(engineConfig)
-	if errors.Is(err, engine.ErrDirectoryInUse) {
-		return nil, fmt.Errorf("stop the node first: %w", err)
-	} else if err != nil {
-		return nil, err
-	}
-	recordEngineOwner(config)
 	for _, staleDirectory := range listStoreDirectories(config)[1:] {
 		if err := selectEngine(config, staleDirectory); err != nil {
 			config.Logger.Warn("a retired store has no engine of its own", "cause", err)
 		}
 	}
-	return db, nil
+	olderLogState, err = engine.ReadOlderLogState(engineConfig)
+	return olderLogState, explainRunningNode(err)
+}
+
+// openStoppedEngine follows prepareStoppedStore, and refuses the engine of a running node.
+func openStoppedEngine(config Config) (*engine.Engine, error) {
+	engineConfig := buildEngineConfig(config)
+	engineConfig.FailsWithoutSpace = true
+	engineConfig.OnCorruption = func(error) {} // The read returns the error.
+	db, err := engine.Open(engineConfig)
+	if err == nil {
+		recordEngineOwner(config)
+	}
+	return db, explainRunningNode(err)
+}
+
+func explainRunningNode(err error) error {
+	if errors.Is(err, engine.ErrDirectoryInUse) {
+		return fmt.Errorf("stop the node first: %w", err)
+	}
+	return err
 }

@@ -3,7 +3,9 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -64,4 +66,21 @@ func replaceSingleDeletions(representation []byte) error {
 		}
 	}
 	return nil
+}
+
+// ReadOlderLogState returns "" unless config.Directory has an engine of an older disk format, which it leaves
+// as it is. The result then changes with each start of any release. It returns ErrDirectoryInUse while a node runs.
+func ReadOlderLogState(config Config) (state string, err error) {
+	version, err := readFormatVersion(config.FS, config.Directory)
+	if err != nil || version == 0 || version == FormatVersion {
+		return "", nil //nolint:nilerr // Open reports the error.
+	}
+	lock, err := lockDirectory(config.FS, config.Directory)
+	if err != nil {
+		return "", err
+	}
+	names, err := config.FS.List(config.Directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") })
+	slices.Sort(names)
+	return fmt.Sprint(version, names), errors.Join(err, lock.Close())
 }

@@ -290,12 +290,17 @@ func TestBackupOfEveryStoredFormatIsRestored(t *testing.T) {
 			c := extractFixture(t, archivePath)
 			entries, err := os.ReadDir(c.getPath("node"))
 			require.NoError(t, err)
-			var restoreFlag string
+			var restoreFlag, clusterID string
 			for _, entry := range entries {
+				formatPath := c.getPath("node", entry.Name(), "store", "engine", "NEREID-FORMAT")
+				format := readFile(t, formatPath)
 				arguments := append([]string{"node", "restore", "--data-directory", c.getPath("node", entry.Name())}, strings.Fields(restoreFlag)...)
-				restoreFlag = restoreIDPattern.FindString(requireSuccess(t, newCommand(t, arguments...)))
+				output := requireSuccess(t, newCommand(t, arguments...))
+				restoreFlag, clusterID = restoreIDPattern.FindString(output), regexp.MustCompile(`cluster ([0-9a-f]{16})`).FindStringSubmatch(output)[1]
+				require.Equal(t, format, readFile(t, formatPath), "the backup must remain a way back to its release")
 			}
 			c.control("start", "--mounts", "1")
+			require.Contains(t, c.runClient("status"), clusterID)
 			require.Equal(t, expected, buildManifest(t, c.getMountPath(0, "")))
 			requireFixtureFeatures(t, c, archivePath)
 			c.waitForLiveNodes(len(entries))
