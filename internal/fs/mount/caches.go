@@ -30,6 +30,7 @@ func (s *server) startCaches() (err error) {
 		s.mappings, err = mapping.Start(mapping.Config{
 			FileSystem:     s.fileSystem,
 			MainConnection: s.connection,
+			GuardedPages:   s.guardedPages,
 			NewContext: func(byteCount int64) (context.Context, context.CancelFunc) {
 				return s.withRequestTimeout(s.ctx, byteCount)
 			},
@@ -44,7 +45,7 @@ func (s *server) startCaches() (err error) {
 	}
 	s.sizeCaches = sizecache.NewTable(sizecache.Config{
 		FileSystem: s.fileSystem, Connection: s.connection, Gate: s.gate, Inspector: s.inspector,
-		Mappings: s.mappings, HasMappedPages: s.mappings == nil,
+		GuardedPages: s.guardedPages, Mappings: s.mappings, HasMappedPages: s.mappings == nil,
 		Tasks: s.cacheTasks, Lifetime: s.ctx, NewReadContext: s.newReadContext,
 	})
 	return err

@@ -67,6 +67,13 @@ func listThreadFiles(processID int, name string) (contents []string) {
 	return contents
 }
 
+// findGuard returns the process ID of the only child of processID.
+func findGuard(t *testing.T, processID int) int {
+	guardID, err := strconv.Atoi(strings.TrimSpace(strings.Join(listThreadFiles(processID, "children"), "")))
+	require.NoError(t, err)
+	return guardID
+}
+
 // killDuringInvalidation kills a mount process, and passes check the channel for the result of a call that was in progress.
 func killDuringInvalidation(t *testing.T, killsGuard bool, check func(processID int, results chan error)) {
 	server, mountPoint := startMountProcess(t, func(cluster *testcluster.Cluster, started *mount.Mount) {
@@ -92,9 +99,7 @@ func killDuringInvalidation(t *testing.T, killsGuard bool, check func(processID 
 		return slices.ContainsFunc(listThreadFiles(server.Process.Pid, "wchan"), func(function string) bool { return strings.Contains(function, "folio") })
 	})
 	if killsGuard {
-		guardID, err := strconv.Atoi(strings.TrimSpace(strings.Join(listThreadFiles(server.Process.Pid, "children"), "")))
-		require.NoError(t, err)
-		require.NoError(t, unix.Kill(guardID, unix.SIGKILL))
+		require.NoError(t, unix.Kill(findGuard(t, server.Process.Pid), unix.SIGKILL))
 	}
 	require.NoError(t, server.Process.Kill())
 	check(server.Process.Pid, results)

@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
+	"github.com/nereidfs/nereid/internal/fs/mount/pageguard"
 	"github.com/nereidfs/nereid/internal/fs/mount/readgate"
 )
 
@@ -57,9 +58,6 @@ func CheckPrivileges() error {
 	return errors.Join(fusedev.CheckPrivileges(), caller.CheckPtraceScope())
 }
 
-// RunGuardIfRequested returns at once, unless this process is the guard that a mount has started. It then never returns.
-func RunGuardIfRequested() { fusedev.RunGuardIfRequested(readgate.RunWatchdog) }
-
 // startMount passes the requests to the handler that wrapHandler returns.
 func startMount(
 	ctx context.Context, config Config, probeKernel func(*slog.Logger) (kernelprobe.Behavior, error), wrapHandler func(fuse.RawFileSystem) fuse.RawFileSystem,
@@ -89,17 +87,24 @@ func startMount(
 	if err != nil {
 		return nil, err
 	}
+	guardedPages, err := pageguard.NewTable(config.Logger)
+	if err != nil {
+		gate.Stop()
+		return nil, err
+	}
 	limits := chooseRequestLimits(kernel.MaxPageCount)
 	connection, err := fusedev.Mount(config.MountPoint, fusedev.Options{
 		Flags: config.Flags, MaxRequestLength: limits.MaxLength, MaxPageCount: limits.MaxPageCount, Logger: config.Logger,
 	})
 	if err != nil {
 		gate.Stop()
+		guardedPages.Close()
 		return nil, err
 	}
 	caller.RecordMount(connection.GetDevice())
 	server := newServer(config, connection, gate, kernel, rootInode)
-	server.enforcesACLs = enforcesACLs
+	server.enforcesACLs, server.guardedPages = enforcesACLs, guardedPages
+	server.background.Go(func() { guardedPages.RunHeartbeat(server.ctx) })
 	return startServing(server, server.addSnapshots(wrapHandler(server), snapshotRoot))
 }
 
@@ -107,14 +112,11 @@ func startMount(
 func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 	connection, mount := server.connection, &Mount{server: server, done: make(chan struct{})}
 	err := server.startCaches()
-	connections := []*fusedev.Connection{connection}
-	if server.mappings != nil {
-		connections = append(connections, server.mappings.GetConnection())
-	}
-	stopGuard, guardError := fusedev.StartGuard(connections, server.gate.GetGuardFiles())
+	stopGuard, guardError := server.startGuard()
 	go func() {
 		defer close(mount.done)
-		connection.Serve(handler, server.getProtocolOptions(), server.cancel, server.close)
+		connection.Serve(handler, server.getProtocolOptions(), server.endService, server.close)
+		server.guardedPages.Close()
 		if guardError == nil {
 			stopGuard()
 		}
@@ -139,20 +141,21 @@ func (m *Mount) Wait() {
 	<-m.done
 }
 
-// Unmount unmounts the filesystem, also if it is in use: calls in progress and
-// later calls on open descriptors fail. It is idempotent.
+// Unmount unmounts the filesystem, also if it is in use. It commits the stores to mappings. Calls in progress, later calls
+// on open descriptors and later faults fail. It is idempotent. After an error, the mount is stale wherever it is still attached.
 func (m *Mount) Unmount() error {
 	select {
 	case <-m.done:
 		return nil
 	default:
 	}
-	if err := m.server.connection.Unmount(); err != nil {
-		return err
+	m.server.endService()
+	err := m.server.connection.Unmount()
+	if err != nil {
+		m.server.connection.Abort()
 	}
-	m.server.cancel()
 	m.Wait()
-	return nil
+	return err
 }
 
 // GetUninspectedRequestCount returns the number of read and write requests that

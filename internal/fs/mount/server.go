@@ -21,6 +21,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
 	"github.com/nereidfs/nereid/internal/fs/mount/mapping"
+	"github.com/nereidfs/nereid/internal/fs/mount/pageguard"
 	"github.com/nereidfs/nereid/internal/fs/mount/readgate"
 	"github.com/nereidfs/nereid/internal/fs/mount/sizecache"
 	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
@@ -54,7 +55,10 @@ type server struct {
 	sizeCaches *sizecache.Table
 	gate       *readgate.Gate
 	// gateStarted is closed once gate has marked the filesystem, or has failed to.
-	gateStarted chan struct{}
+	gateStarted  chan struct{}
+	guardedPages *pageguard.Table
+	// endOnce runs endService.
+	endOnce sync.Once
 	// allowsSplitCalls is Config.AllowSplitCalls.
 	allowsSplitCalls bool
 	// enforcesACLs reports that the kernel evaluates ACLs. It is set before the first request.

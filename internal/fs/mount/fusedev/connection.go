@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -46,6 +47,8 @@ type Options struct {
 
 // Connection is one mounted FUSE connection. Calls on its files block until it is served.
 type Connection struct {
+	// Device is valid until Serve returns.
+	Device
 	options Options
 	// mountPoint is empty if the mount is detached.
 	mountPoint string
@@ -53,8 +56,6 @@ type Connection struct {
 	device uint64
 	// coveredDevice is st_dev of the stale mount beneath this one, or 0.
 	coveredDevice uint64
-	// descriptor is the descriptor of devicePath, and is valid until Serve returns.
-	descriptor int
 	// detachedRoot is an O_PATH descriptor of a detached mount, and otherwise -1, because it would prevent the unmount.
 	detachedRoot int
 	// abortFile is opened at once, because the kernel gives the device number of an ended connection to the next one.
@@ -64,7 +65,8 @@ type Connection struct {
 	retrievals     retrievalTable
 	deferredCopies deferredCopyTable
 	// ended is closed when Serve finds that the kernel has ended the connection.
-	ended chan struct{}
+	ended      chan struct{}
+	isRefusing atomic.Bool
 
 	// mutex protects isClosed, and serializes the unmounts.
 	mutex    sync.Mutex
@@ -79,7 +81,7 @@ func MountDetached(options Options) (*Connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Connection{options: options, descriptor: descriptor, buffers: newRequestBuffers(options.MaxRequestLength), ended: make(chan struct{})}
+	c := &Connection{options: options, Device: Device{descriptor}, buffers: newRequestBuffers(options.MaxRequestLength), ended: make(chan struct{})}
 	if c.detachedRoot, err = createFUSEMount(descriptor, options); err != nil {
 		closeDevice(descriptor)
 		return nil, err
@@ -200,6 +202,9 @@ func (c *Connection) IsConnected() bool {
 	return false
 }
 
+// RefuseRequests makes every request fail with ENOTCONN, also those in progress. Unlike after Unmount, notifications still work.
+func (c *Connection) RefuseRequests() { c.isRefusing.Store(true) }
+
 // Unmount ends the connection, also if it is in use. It fails if the mount point of a live connection no longer leads to it.
 func (c *Connection) Unmount() error {
 	if err := c.end(); err != nil && c.IsConnected() {
@@ -223,4 +228,11 @@ func (c *Connection) end() error {
 		return fmt.Errorf("mount point %q no longer holds this mount", c.mountPoint)
 	}
 	return Detach(c.mountPoint)
+}
+
+// Abort ends the connection, and leaves its mount stale.
+func (c *Connection) Abort() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_ = abortConnection(c.abortFile) // It fails only if Serve has returned.
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	RunGuardIfRequested(func([]*os.File) {})
+	RunGuardIfRequested(GuardTasks{})
 	m.Run()
 }
 

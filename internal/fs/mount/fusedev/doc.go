@@ -18,4 +18,5 @@
 // request holds, and such a thread would keep the device open forever. RunIsolated
 // therefore runs calls on the mount in threads that have no device. A notification
 // needs the device, so a child process aborts the connections when this one dies (guard.go).
+// It has the devices too, so that it can first remove what the kernel has cached.
 package fusedev

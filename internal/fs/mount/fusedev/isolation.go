@@ -32,6 +32,24 @@ func openDevice() (int, error) {
 	return descriptor, nil
 }
 
+// duplicateDevice returns a copy of descriptor, and the function that closes it.
+func duplicateDevice(descriptor int) (_ *os.File, closeCopy func(), _ error) {
+	openDevices.Lock()
+	defer openDevices.Unlock()
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, fmt.Errorf("duplicate the descriptor of %s: %w", devicePath, err)
+	}
+	openDevices.descriptors[duplicate] = struct{}{}
+	file := os.NewFile(uintptr(duplicate), devicePath)
+	return file, func() {
+		openDevices.Lock()
+		defer openDevices.Unlock()
+		delete(openDevices.descriptors, duplicate)
+		_ = file.Close()
+	}, nil
+}
+
 func closeDevice(descriptor int) {
 	openDevices.Lock()
 	defer openDevices.Unlock()

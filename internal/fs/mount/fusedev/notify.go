@@ -16,7 +16,7 @@ func (c *Connection) InvalidateAttributes(nodeID uint64) bool {
 
 // InvalidatePages is InvalidateAttributes, and also writes back and drops the pages of length bytes from
 // offset. A length of 0 has no end. It waits for the page reads and writes in progress.
-func (c *Connection) InvalidatePages(nodeID uint64, offset, length int64) bool {
+func (d Device) InvalidatePages(nodeID uint64, offset, length int64) bool {
 	var message struct {
 		header       fuse.OutHeader
 		invalidation fuse.NotifyInvalInodeOut
@@ -24,7 +24,7 @@ func (c *Connection) InvalidatePages(nodeID uint64, offset, length int64) bool {
 	const messageLength = unsafe.Sizeof(message)
 	message.header = fuse.OutHeader{Length: uint32(messageLength), Status: -fuse.NOTIFY_INVAL_INODE}
 	message.invalidation = fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}
-	_, err := unix.Write(c.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength))
+	_, err := unix.Write(d.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength))
 	return err == nil
 }
 
@@ -62,6 +62,6 @@ func (c *Connection) PruneNodes(nodeIDs []uint64) bool {
 // has no effect. The self-test of a mount checks that this works.
 //
 // It returns false if the kernel has no inode for nodeID.
-func (c *Connection) RaiseSize(nodeID uint64, size int64) bool {
-	return c.sendStore(nodeID, size-1, unix.Iovec{Base: nil, Len: 1}) != unix.ENOENT
+func (d Device) RaiseSize(nodeID uint64, size int64) bool {
+	return d.sendStore(nodeID, size-1, unix.Iovec{Base: nil, Len: 1}) != unix.ENOENT
 }

@@ -19,7 +19,7 @@ func (c *Connection) StorePages(nodeID uint64, offset int64, data []byte) error 
 	return nil
 }
 
-func (c *Connection) sendStore(nodeID uint64, offset int64, data unix.Iovec) unix.Errno {
+func (d Device) sendStore(nodeID uint64, offset int64, data unix.Iovec) unix.Errno {
 	var message struct {
 		header fuse.OutHeader
 		store  fuse.NotifyStoreOut
@@ -28,7 +28,7 @@ func (c *Connection) sendStore(nodeID uint64, offset int64, data unix.Iovec) uni
 	message.header = fuse.OutHeader{Length: uint32(messageLength) + uint32(data.Len), Status: -fuse.NOTIFY_STORE_CACHE}
 	message.store = fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(offset), Size: uint32(data.Len)}
 	segments := [...]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&message)), Len: uint64(messageLength)}, data}
-	_, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(c.descriptor), uintptr(unsafe.Pointer(&segments)), uintptr(len(segments)))
+	_, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(d.descriptor), uintptr(unsafe.Pointer(&segments)), uintptr(len(segments)))
 	return errno
 }
 

@@ -36,7 +36,7 @@ func TestLargeReadsInProgressAreBounded(t *testing.T) {
 		const maxRequestLength = smallDataLength
 		const admittedCount = MinReadBudget / maxRequestLength
 		handler := &blockingReadHandler{RawFileSystem: fuse.NewDefaultRawFileSystem(), completions: make(chan struct{})}
-		connection := &Connection{descriptor: -1, buffers: newRequestBuffers(maxRequestLength), ended: make(chan struct{}), options: Options{MaxRequestLength: maxRequestLength, Logger: slog.Default()}}
+		connection := &Connection{Device: Device{-1}, buffers: newRequestBuffers(maxRequestLength), ended: make(chan struct{}), options: Options{MaxRequestLength: maxRequestLength, Logger: slog.Default()}}
 		served := newTransport(connection, handler, fuse.MountOptions{}, nil)
 		defer served.buffers.close()
 		// No worker starts a reader or remains as a spare.

@@ -45,7 +45,9 @@ func (t *deferredCopyTable) takeCopies(header *fuse.InHeader) *buffer.DeferredCo
 func (c *Connection) writeReply(header *fuse.InHeader, reply []byte) {
 	copies := c.deferredCopies.takeCopies(header)
 	defer copies.Discard()
-	if hasData := len(reply) > int(unsafe.Sizeof(fuse.OutHeader{})); hasData && copies != nil {
+	if c.isRefusing.Load() {
+		c.refuseRequest(header)
+	} else if hasData := len(reply) > int(unsafe.Sizeof(fuse.OutHeader{})); hasData && copies != nil {
 		_, _ = unix.Writev(c.descriptor, copies.ListSegments(reply))
 	} else if len(reply) > 0 {
 		_, _ = unix.Write(c.descriptor, reply)

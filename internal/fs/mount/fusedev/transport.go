@@ -212,6 +212,11 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 		buffer.release(requestLength)
 		return true
 	}
+	if t.connection.isRefusing.Load() {
+		t.connection.refuseRequest(&header)
+		buffer.release(requestLength)
+		return true
+	}
 	t.leaveReaders(header.Pid)
 	t.handlerCount.Add(1)
 	startTime := time.Now()

@@ -17,6 +17,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/pageguard"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
@@ -29,6 +30,7 @@ type mappedFile struct {
 	inode, nodeID uint64
 	path          string
 	reads         pagereads.Table
+	guardEntry    *pageguard.Entry
 	// mayHaveStores is set before the first copy is made, and cleared at the last close.
 	mayHaveStores atomic.Bool
 
@@ -96,6 +98,7 @@ func (s *Server) findOrAddFile(inode uint64, baseName string, size int64) *mappe
 			updateSlot: semaphore.NewWeighted(1), flushSlot: semaphore.NewWeighted(1),
 		}
 		file.kernelSize = pagereads.RoundUp(size)
+		file.guardEntry = s.config.GuardedPages.NewEntry(pageguard.MappingInode, file.nodeID)
 		s.filesByInode[inode], s.filesByNodeID[file.nodeID] = file, file
 	}
 	return s.filesByInode[inode]

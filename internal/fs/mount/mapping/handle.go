@@ -120,6 +120,7 @@ func (f *mappedFile) addHandle(handle *Handle) (needsRefresh bool) {
 	}
 	if f.set == nil {
 		f.set = f.server.config.FileSystem.AddCache(f.inode, f)
+		f.guardEntry.Subscribe(f.set)
 	}
 	return !f.refreshedPeriod.IsCurrent()
 }
@@ -133,6 +134,7 @@ func (f *mappedFile) removeUser(handle *Handle) bool {
 	}
 	f.handles = slices.DeleteFunc(f.handles, func(other *Handle) bool { return other == handle })
 	if f.set != nil && !slices.ContainsFunc(f.handles, (*Handle).isReadable) {
+		f.guardEntry.Unsubscribe()
 		f.set.RemoveCache(f)
 		f.set, f.refreshedPeriod = nil, fs.CachePeriod{}
 		f.expiryCount++

@@ -25,7 +25,9 @@ func (b backingFile) readPages(ctx context.Context, destination []byte, offset i
 		err = f.waitForCopySpace()
 	}
 	for isAccepted := false; err == nil && !isAccepted; {
-		read.BeginAttempt()
+		if read.BeginAttempt(); f.server.isEnding.Load() {
+			return context.Canceled
+		}
 		// After an expiry, the writers wait again only from the renewal.
 		if _, err = set.Confirm(ctx, fs.ContentVersion{}, true); err == nil {
 			isAccepted, err = f.attemptRead(ctx, read, source, destination, offset)
@@ -96,6 +98,7 @@ func (f *mappedFile) supplyPages(read *pagereads.Read, view *fs.View, data []byt
 	if !read.AcceptAttempt() {
 		return false
 	}
+	f.guardEntry.RecordPages(offset+int64(len(data)), f.needsCopies)
 	f.recordSupplyLocked(offset+int64(len(data)), view.GetSize())
 	f.hasUncopiedPages = f.hasUncopiedPages || !f.needsCopies
 	formerCount := len(f.pages.copies)

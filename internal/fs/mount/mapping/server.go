@@ -14,6 +14,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/pageguard"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	FileSystem *fs.FileSystem
 	// MainConnection gets the backing files.
 	MainConnection *fusedev.Connection
+	// GuardedPages may be nil.
+	GuardedPages *pageguard.Table
 	// NewContext returns the context of a step that moves byteCount bytes. It must end before Close.
 	NewContext func(byteCount int64) (context.Context, context.CancelFunc)
 	// NewReadContext is NewContext for a page read of threadID, which a fatal signal may end.
@@ -60,6 +63,8 @@ type Server struct {
 	// readCount counts the page reads.
 	readCount        atomic.Uint64
 	storeInterceptor atomic.Pointer[func(nodeID uint64) error]
+	// isEnding is set by CommitLastStores.
+	isEnding atomic.Bool
 
 	mutex sync.RWMutex
 	// These hold the same files: the open ones, and the closed ones that the kernel may still cache.

@@ -74,10 +74,10 @@ func (g *Gate) serveEvent(descriptor int, threadID uint32) {
 		if err := g.openIfCurrent(descriptor); err != nil {
 			g.reportFailure("cannot open the read gate", err)
 		}
-		// A response otherwise fails only if the caller has been killed.
+		// A response otherwise fails only if the caller has been killed. See StopAdmissions for an error at the end of the mount.
 		if err == nil {
 			_ = g.sendResponse(descriptor, unix.FAN_ALLOW)
-		} else if errors.Is(g.sendResponse(descriptor, denialWithEIO), unix.EINVAL) {
+		} else if g.ctx.Err() == nil && errors.Is(g.sendResponse(descriptor, denialWithEIO), unix.EINVAL) {
 			_ = g.sendResponse(descriptor, unix.FAN_DENY)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +20,8 @@ const (
 	groupLimitName = "fs.fanotify.max_user_groups"
 	// minGroupLimit replaces the default of 128, because each mount of a machine takes a group.
 	minGroupLimit = 4096
+	// readerStopTimeout bounds the wait for the open of an event's file, which can wait for a request that needs the cluster.
+	readerStopTimeout = time.Second
 )
 
 // Event is a call that waits to read a regular file.
@@ -166,10 +169,19 @@ func (g *Gate) runOnOwnThread(function func()) {
 	function()
 }
 
-// Stop follows the end of the connection.
-func (g *Gate) Stop() {
+// StopAdmissions precedes the failure of requests. The kernel denies a call with EPERM if the open of its event's file fails.
+// So the calls at the gate instead wait for the end of the group, which permits them, and then get the error of their own request.
+func (g *Gate) StopAdmissions() {
 	g.cancel()
 	_, _ = g.stopEvent.Write([]byte{7: 1}) // Any 64-bit value but 0 wakes the readers.
+	for startTime := time.Now(); g.readerCount.Load() > 0 && time.Since(startTime) < readerStopTimeout; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// Stop follows the end of the connection.
+func (g *Gate) Stop() {
+	g.StopAdmissions()
 	g.tasks.Wait()
 	// The guard and isolated threads can keep the group open for longer.
 	removeMarks(g.group, unix.FAN_MARK_FILESYSTEM)

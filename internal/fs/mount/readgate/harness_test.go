@@ -24,7 +24,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	fusedev.RunGuardIfRequested(RunWatchdog)
+	fusedev.RunGuardIfRequested(fusedev.GuardTasks{WatchMount: func(_ []fusedev.Device, files []*os.File) { RunWatchdog(files) }})
 	m.Run()
 }
 

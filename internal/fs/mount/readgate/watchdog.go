@@ -14,6 +14,8 @@ const (
 	// HeartbeatTimeout is the time from the last true result of IsCurrent until the watchdog closes the
 	// gate, so the caches must stay valid for longer. A needless closure costs one event per kernel mount.
 	HeartbeatTimeout = 40 * time.Millisecond
+	// GuardFileCount is the length of the result of GetGuardFiles.
+	GuardFileCount = 2
 )
 
 // GetGuardFiles returns the argument of RunWatchdog.

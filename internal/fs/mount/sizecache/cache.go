@@ -9,6 +9,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/pageguard"
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
@@ -40,6 +41,7 @@ type Cache struct {
 	nodeID, inode uint64
 	kernelInode   Inode
 	reads         pagereads.Table
+	guardEntry    *pageguard.Entry
 
 	// mutex guards the other fields, and changed announces each change of them.
 	mutex                                   sync.Mutex
@@ -104,8 +106,10 @@ func (c *Cache) changeUsers(change func()) {
 	case needsSubscription && c.set == nil:
 		c.set = c.table.config.FileSystem.AddCache(c.inode, c)
 		c.table.subscribed.Store(c.nodeID, c)
+		c.guardEntry.Subscribe(c.set)
 	case !needsSubscription && c.set != nil:
 		c.table.subscribed.Delete(c.nodeID)
+		c.guardEntry.Unsubscribe()
 		c.set.RemoveCache(c)
 		c.set, c.refreshedPeriod, c.isOutdated = nil, fs.CachePeriod{}, false
 		c.expiryCount++

@@ -107,6 +107,7 @@ func (c *Cache) attemptRead(ctx context.Context, read pageRead) (length int, isA
 	if c.needsOtherVersionLocked(read, version) || !read.AcceptAttempt() {
 		return 0, false, nil
 	}
+	c.guardEntry.RecordPages(read.endOffset, false)
 	c.pageTimestamp = min(c.pageTimestamp, version.Timestamp)
 	if isShort {
 		c.recordShortPageLocked(read.threadID, version.Length)

@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/pageguard"
 	"github.com/nereidfs/nereid/internal/fs/mount/readgate"
 )
 
@@ -27,11 +28,12 @@ type Mappings interface {
 
 // Config connects a Table to its mount.
 type Config struct {
-	FileSystem *fs.FileSystem
-	Connection *fusedev.Connection
-	Gate       *readgate.Gate
-	Inspector  *caller.Inspector
-	Mappings   Mappings
+	FileSystem   *fs.FileSystem
+	Connection   *fusedev.Connection
+	Gate         *readgate.Gate
+	Inspector    *caller.Inspector
+	GuardedPages *pageguard.Table
+	Mappings     Mappings
 	// HasMappedPages reports that the kernel lacks mapping inodes, so that mappings use the pages of the nodes. No gate stops those.
 	HasMappedPages bool
 	// Tasks runs everything that uses Connection outside a request. Lifetime ends before it is canceled.
@@ -56,7 +58,14 @@ func NewTable(config Config) *Table {
 
 // NewCache returns the cache of a node for which the kernel has no inode yet.
 func (t *Table) NewCache(nodeID, inode uint64, kernelInode Inode) *Cache {
-	return &Cache{table: t, nodeID: nodeID, inode: inode, kernelInode: kernelInode, pageState: pageState{shortPageEnd: noLimit, droppedShortPageEnd: noLimit}}
+	role := pageguard.MainInode
+	if t.config.HasMappedPages {
+		role = pageguard.MappedMainInode
+	}
+	return &Cache{
+		table: t, nodeID: nodeID, inode: inode, kernelInode: kernelInode, guardEntry: t.config.GuardedPages.NewEntry(role, nodeID),
+		pageState: pageState{shortPageEnd: noLimit, droppedShortPageEnd: noLimit},
+	}
 }
 
 // listCaches returns the subscribed caches of inode.

@@ -39,6 +39,13 @@ def load_bytes(address, length):
     return base64.b64encode(os.pread(scratch_descriptor, length, 0)).decode()
 
 
+def load_concurrently(address, length):
+    """Is load_bytes for a load that may block, and so must not hold the lock of the shared scratch file."""
+    with open(os.memfd_create("load"), "rb") as scratch_file:
+        call_libc("pwrite", scratch_file.fileno(), address, length, 0)
+        return base64.b64encode(scratch_file.read()).decode()
+
+
 def store_bytes(address, encoded_data):
     length = os.pwrite(scratch_descriptor, base64.b64decode(encoded_data), 0)
     return call_libc("pread", scratch_descriptor, address, length, 0)

@@ -1,0 +1,65 @@
+package fusedev
+
+import (
+	"errors"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// notifyResend is FUSE_NOTIFY_RESEND of Linux 6.9.
+const notifyResend = 7
+
+// Device is a descriptor of devicePath. Any process that has it can notify the kernel and answer requests.
+type Device struct{ descriptor int }
+
+// DuplicateDevices returns devices of connections that are valid until closeDevices. A notification fails if Serve had already returned.
+func DuplicateDevices(connections []*Connection) (devices []Device, closeDevices func()) {
+	var closers []func()
+	for _, connection := range connections {
+		device := Device{-1}
+		if connection.mutex.Lock(); !connection.isClosed {
+			if file, closeCopy, err := duplicateDevice(connection.descriptor); err == nil {
+				device, closers = Device{int(file.Fd())}, append(closers, closeCopy)
+			} else {
+				connection.options.Logger.Error("cannot notify the kernel", "error", err)
+			}
+		}
+		connection.mutex.Unlock()
+		devices = append(devices, device)
+	}
+	return devices, func() {
+		for _, closeCopy := range closers {
+			closeCopy()
+		}
+	}
+}
+
+// resendRequests returns the unanswered requests to the kernel's queue, and reports whether the kernel can.
+func (d Device) resendRequests() bool {
+	return d.writeHeader(fuse.OutHeader{Status: notifyResend}) == nil
+}
+
+// refuseRequest fails the request with header as the end of the connection would.
+func (d Device) refuseRequest(header *fuse.InHeader) {
+	_ = d.writeHeader(fuse.OutHeader{Status: -int32(unix.ENOTCONN), Unique: header.Unique}) // Some requests have no reply.
+}
+
+func (d Device) writeHeader(header fuse.OutHeader) error {
+	header.Length = uint32(unsafe.Sizeof(header))
+	_, err := unix.Write(d.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&header)), header.Length))
+	return err
+}
+
+// refuseAllRequests returns when the connection has ended. maxRequestLength is at least that of its Options.
+func (d Device) refuseAllRequests(maxRequestLength int) {
+	buffer := make([]byte, maxRequestLength+messageOverhead)
+	for {
+		if _, err := unix.Read(d.descriptor, buffer); err == nil {
+			d.refuseRequest(getHeader(buffer))
+		} else if !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
+			return
+		}
+	}
+}

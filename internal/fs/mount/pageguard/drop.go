@@ -1,0 +1,102 @@
+package pageguard
+
+// An invalidation takes the lock of each page in turn, and waits for the writeback of a dirty one. The kernel does not
+// say at which page it waits. So the interval of a sleeping invalidation is split, and each part gets its own, down to single pages.
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+)
+
+const (
+	// maxPartCount is the number of parts of a split interval.
+	maxPartCount = 16
+	// minInitialPartLength bounds the parts that a file has from the start, so that several processors unmap a large one.
+	minInitialPartLength = 16 << 20
+	// sleepCheckInterval separates the checks of whether an invalidation sleeps.
+	sleepCheckInterval = time.Millisecond
+)
+
+var pageLength = int64(os.Getpagesize())
+
+// dropper invalidates pages, with a bounded number of threads.
+type dropper struct {
+	devices []fusedev.Device
+	// These are semaphores for the invalidations of one page and of several. The former
+	// cannot exhaust the latter, so other files are still dropped if too many pages are blocked.
+	pageSlots, intervalSlots chan struct{}
+	running                  sync.WaitGroup
+}
+
+func newDropper(devices []fusedev.Device, maxPageThreadCount, maxIntervalThreadCount int) *dropper {
+	return &dropper{devices: devices, pageSlots: make(chan struct{}, maxPageThreadCount), intervalSlots: make(chan struct{}, maxIntervalThreadCount)}
+}
+
+// startDrop returns once the invalidation of each page of dropped has begun. d.running counts them.
+func (d *dropper) startDrop(dropped record) {
+	d.startParts(dropped, 0, dropped.endOffset, minInitialPartLength, nil)
+}
+
+// startParts starts an invalidation for each part of [offset, endOffset), until covered is closed.
+func (d *dropper) startParts(dropped record, offset, endOffset, minPartLength int64, covered <-chan struct{}) {
+	pageCount := (endOffset - offset + pageLength - 1) / pageLength
+	partLength := max((pageCount+maxPartCount-1)/maxPartCount*pageLength, minPartLength)
+	for ; offset < endOffset; offset += partLength {
+		partOffset, partEnd, slots := offset, min(offset+partLength, endOffset), d.intervalSlots
+		if partEnd-partOffset <= pageLength {
+			slots = d.pageSlots
+		}
+		select {
+		case <-covered:
+			return
+		case slots <- struct{}{}:
+		}
+		d.running.Go(func() {
+			defer func() { <-slots }()
+			d.invalidateInterval(dropped, partOffset, partEnd)
+		})
+	}
+}
+
+// invalidateInterval must end its goroutine.
+func (d *dropper) invalidateInterval(dropped record, offset, endOffset int64) {
+	runtime.LockOSThread()
+	threadID, startTime, ended := unix.Gettid(), time.Now(), make(chan struct{})
+	if endOffset-offset > pageLength {
+		d.running.Go(func() {
+			if waitUntilSleeping(threadID, ended) {
+				d.startParts(dropped, offset, endOffset, pageLength, ended)
+			}
+		})
+	}
+	d.devices[dropped.role.getDeviceIndex()].InvalidatePages(dropped.nodeID, offset, endOffset-offset)
+	close(ended)
+	// The runtime ends only a locked thread, and would otherwise keep thousands after the mount has resumed.
+	if time.Since(startTime) < heartbeatTimeout {
+		runtime.UnlockOSThread()
+	}
+}
+
+// waitUntilSleeping reports whether threadID was in an uninterruptible sleep before ended was closed.
+func waitUntilSleeping(threadID int, ended <-chan struct{}) bool {
+	for {
+		select {
+		case <-ended:
+			return false
+		case <-time.After(sleepCheckInterval):
+		}
+		// A needless split is harmless.
+		status, err := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/stat", threadID))
+		if err != nil || bytes.Contains(status, []byte(") D ")) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package pageguard
+
+import (
+	"sync"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+)
+
+// Subscription makes the writers of a file wait for its mount.
+type Subscription interface {
+	// GetExpiry returns the time until which they wait. It must not block.
+	GetExpiry() clock.Instant
+}
+
+// Entry describes one kernel inode to the guard. It has a record only while it has a
+// subscription, because no program can use the caches otherwise. Its methods do nothing on nil.
+type Entry struct {
+	table *Table
+	// mutex guards the other fields.
+	mutex        sync.Mutex
+	subscription Subscription
+	slot         int64
+	// current.deadline is expiry on the guard's clock. written is the content of slot.
+	current, written record
+	expiry           clock.Instant
+}
+
+// NewEntry returns the entry of nodeID, or nil if t is nil.
+func (t *Table) NewEntry(role Role, nodeID uint64) *Entry {
+	if t == nil {
+		return nil
+	}
+	return &Entry{table: t, current: record{nodeID: nodeID, role: role}}
+}
+
+// Subscribe precedes the reply to the first open that can read. Unsubscribe must follow.
+func (e *Entry) Subscribe(subscription Subscription) {
+	if e != nil {
+		e.applyChange(func() { e.subscription, e.slot = subscription, e.table.allocateSlot() })
+	}
+}
+
+// Unsubscribe follows the end of the last such description, and of its mappings.
+func (e *Entry) Unsubscribe() {
+	if e != nil {
+		e.applyChange(func() {
+			e.table.mappedEntries.Delete(e)
+			e.table.freeSlot(e.slot)
+			e.subscription, e.written, e.current.deadline, e.current.isWritable = nil, record{}, 0, false
+		})
+	}
+}
+
+// RecordPages precedes the reply to a page read that ends at endOffset, and follows
+// the confirmation of the subscription. isWritable reports that programs can store to those pages.
+func (e *Entry) RecordPages(endOffset int64, isWritable bool) {
+	if e != nil {
+		e.applyChange(func() { e.current.endOffset, e.current.isWritable = max(e.current.endOffset, endOffset), isWritable })
+	}
+}
+
+// applyChange runs change under the mutex, and then brings the record up to date.
+func (e *Entry) applyChange(change func()) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if change(); e.subscription == nil {
+		return
+	}
+	if e.current.endOffset > 0 && e.current.role != MainInode {
+		if e.current.deadline == 0 {
+			e.table.mappedEntries.Store(e, nil)
+		}
+		if expiry := e.subscription.GetExpiry(); e.current.deadline == 0 || expiry != e.expiry {
+			// A pause between the two readings makes the deadline earlier.
+			bootTime := readBootTime()
+			e.current.deadline, e.expiry = max(bootTime+expiry.Sub(clock.Now()), 1), expiry
+		}
+	}
+	if e.current != e.written {
+		e.table.writeRecord(e.slot, e.current)
+		e.written = e.current
+	}
+}
