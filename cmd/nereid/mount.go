@@ -99,6 +99,9 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	if err := leaveStartingSession(); err != nil {
 		return errors.Join(err, mounted.Unmount())
 	}
+	if err := startGuardScope(ctx, mounted.GetGuardProcessID(), mountPoint); err != nil {
+		daemon.logger.Warn("the guard shares the mount's control group, so a freeze or a kill of that leaves stale pages", "error", err)
+	}
 	daemon.exportMetrics(func(w metrics.Writer) {
 		mounted.WriteMetrics(w)
 		session.DiskCache.WriteMetrics(w)

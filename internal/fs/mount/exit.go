@@ -25,7 +25,7 @@ func RunGuardIfRequested() {
 	})
 }
 
-func (s *server) startGuard() (stop func(), _ error) {
+func (s *server) startGuard() (fusedev.Guard, error) {
 	return fusedev.StartGuard(s.listConnections(), slices.Concat(s.gate.GetGuardFiles(), s.guardedPages.GetFiles()))
 }
 

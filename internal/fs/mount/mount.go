@@ -41,7 +41,8 @@ type Config struct {
 type Mount struct {
 	server *server
 	// done is closed once the connection has ended and every file is closed.
-	done chan struct{}
+	done           chan struct{}
+	guardProcessID int
 }
 
 // Start mounts the filesystem and returns when it is usable. ctx bounds only the start.
@@ -112,13 +113,14 @@ func startMount(
 func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 	connection, mount := server.connection, &Mount{server: server, done: make(chan struct{})}
 	err := server.startCaches()
-	stopGuard, guardError := server.startGuard()
+	guard, guardError := server.startGuard()
+	mount.guardProcessID = guard.ProcessID
 	go func() {
 		defer close(mount.done)
 		connection.Serve(handler, server.getProtocolOptions(), server.endService, server.close)
 		server.guardedPages.Close()
 		if guardError == nil {
-			stopGuard()
+			guard.Stop()
 		}
 	}()
 	if err = errors.Join(err, guardError); err == nil {
@@ -135,6 +137,9 @@ func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 
 // Detach unmounts mountPoint, also if it is in use or its process has ended.
 func Detach(mountPoint string) error { return fusedev.Detach(mountPoint) }
+
+// GetGuardProcessID returns the ID of the child process that drops the mount's pages if this process stops or dies.
+func (m *Mount) GetGuardProcessID() int { return m.guardProcessID }
 
 // Wait returns once the filesystem has been unmounted, by Unmount or externally.
 func (m *Mount) Wait() {

@@ -41,10 +41,10 @@ func TestGuardAbortsEveryConnectionAndThenClosesSharedFiles(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
-	stopGuard, err := StartGuard(connections, []*os.File{writer})
+	guard, err := StartGuard(connections, []*os.File{writer})
 	require.NoError(t, errors.Join(err, writer.Close()))
 	require.True(t, connections[0].IsConnected())
-	go stopGuard()
+	go guard.Stop()
 	_, err = reader.Read(make([]byte, 1))
 	require.Error(t, err)
 	for _, connection := range connections {

@@ -45,20 +45,27 @@ type GuardTasks struct {
 	DisableCaches func(devices []Device, sharedFiles []*os.File)
 }
 
+// Guard is a running guard process.
+type Guard struct {
+	ProcessID int
+	// Stop makes it abort its connections, and waits for its end.
+	Stop func()
+}
+
 // StartGuard starts the guard of connections. The guard keeps sharedFiles open until it has aborted them all.
-// stop makes it do that, and waits for its end. The program must begin with RunGuardIfRequested.
-func StartGuard(connections []*Connection, sharedFiles []*os.File) (stop func(), _ error) {
+// The program must begin with RunGuardIfRequested.
+func StartGuard(connections []*Connection, sharedFiles []*os.File) (Guard, error) {
 	command := exec.Command("/proc/self/exe")
 	var maxRequestLength int
 	for _, connection := range connections {
 		connection.mutex.Lock() // The end of Serve closes abortFile.
 		defer connection.mutex.Unlock()
 		if connection.isClosed {
-			return nil, fmt.Errorf("start %s: %w", guardName, unix.ENOTCONN)
+			return Guard{}, fmt.Errorf("start %s: %w", guardName, unix.ENOTCONN)
 		}
 		device, closeCopy, err := duplicateDevice(connection.descriptor)
 		if err != nil {
-			return nil, err
+			return Guard{}, err
 		}
 		defer closeCopy()
 		command.ExtraFiles = append(command.ExtraFiles, connection.abortFile, device)
@@ -70,7 +77,7 @@ func StartGuard(connections []*Connection, sharedFiles []*os.File) (stop func(),
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
 	if err := errors.Join(inputError, outputError); err != nil {
-		return nil, err
+		return Guard{}, err
 	}
 	started := make(chan error)
 	var running sync.WaitGroup
@@ -87,17 +94,17 @@ func StartGuard(connections []*Connection, sharedFiles []*os.File) (stop func(),
 		_ = command.Wait() // A guard reports no result.
 	})
 	if err := <-started; err != nil {
-		return nil, fmt.Errorf("start %s: %w", guardName, err)
+		return Guard{}, fmt.Errorf("start %s: %w", guardName, err)
 	}
-	return func() {
+	return Guard{command.Process.Pid, func() {
 		// Closing the pipe would not do, because an isolated thread can have a copy of it.
 		_, _ = input.Write([]byte{0})
 		running.Wait()
-	}, nil
+	}}, nil
 }
 
-// guard is the state of the guard process.
-type guard struct {
+// guardState is the state of the guard process.
+type guardState struct {
 	abortFiles, sharedFiles []*os.File
 	devices                 []Device
 	maxRequestLength        int
@@ -127,11 +134,11 @@ func RunGuardIfRequested(tasks GuardTasks) {
 	unix.Exit(0)
 }
 
-func inheritFiles(arguments []string) *guard {
+func inheritFiles(arguments []string) *guardState {
 	// StartGuard has formatted the arguments.
 	connectionCount, _ := strconv.Atoi(arguments[0])
 	sharedFileCount, _ := strconv.Atoi(arguments[1])
-	g, descriptor := &guard{}, firstGuardDescriptor
+	g, descriptor := &guardState{}, firstGuardDescriptor
 	g.maxRequestLength, _ = strconv.Atoi(arguments[2])
 	for range connectionCount {
 		g.abortFiles, g.devices = append(g.abortFiles, os.NewFile(uintptr(descriptor), guardName)), append(g.devices, Device{descriptor + 1})
@@ -144,7 +151,7 @@ func inheritFiles(arguments []string) *guard {
 }
 
 // startTask returns a channel that is closed when task has returned.
-func (g *guard) startTask(task func([]Device, []*os.File)) <-chan struct{} {
+func (g *guardState) startTask(task func([]Device, []*os.File)) <-chan struct{} {
 	returned := make(chan struct{})
 	go func() {
 		defer close(returned)
@@ -157,7 +164,7 @@ func (g *guard) startTask(task func([]Device, []*os.File)) <-chan struct{} {
 
 // endConnections aborts the connections, and disables their caches. An invalidation needs the end of the requests that the mount has
 // left unanswered. Before Linux 6.9, only the abort achieves that. But the newest kernels refuse every notification after the abort.
-func (g *guard) endConnections(tasks GuardTasks) {
+func (g *guardState) endConnections(tasks GuardTasks) {
 	defer g.abortConnections()
 	if !g.resendRequests() {
 		g.abortConnections()
@@ -180,14 +187,14 @@ func (g *guard) endConnections(tasks GuardTasks) {
 }
 
 // resendRequests reports whether any connection could.
-func (g *guard) resendRequests() (isResent bool) {
+func (g *guardState) resendRequests() (isResent bool) {
 	for _, device := range g.devices {
 		isResent = device.resendRequests() || isResent
 	}
 	return isResent
 }
 
-func (g *guard) abortConnections() {
+func (g *guardState) abortConnections() {
 	for _, abortFile := range g.abortFiles {
 		_ = abortConnection(abortFile) // Nobody is left to be told.
 	}

@@ -117,9 +117,9 @@ func startGatedMount(t *testing.T, mountPoint string, hasGuard bool) *gatedMount
 		serving.Wait()
 	})
 	if hasGuard {
-		stopGuard, err := fusedev.StartGuard([]*fusedev.Connection{connection}, gate.GetGuardFiles())
+		guard, err := fusedev.StartGuard([]*fusedev.Connection{connection}, gate.GetGuardFiles())
 		require.NoError(t, err)
-		t.Cleanup(stopGuard)
+		t.Cleanup(guard.Stop)
 	}
 	require.NoError(t, gate.Start(connection, m))
 	return m
