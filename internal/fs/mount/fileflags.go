@@ -63,7 +63,12 @@ func (s *server) setImmutable(ctx context.Context, header *fuse.InHeader, target
 	if target.IsRegular {
 		s.getCache(target).RecordExclusiveRequest()
 	}
-	if err := s.mappings.FlushStores(ctx, target.Inode); err != nil {
+	// The flag would fail later writebacks. Its removal must succeed even after that, because nothing else permits a deletion.
+	if isImmutable {
+		if err := s.mappings.PublishStores(ctx, target.Inode); err != nil {
+			return err
+		}
+	} else if err := s.mappings.FlushStores(ctx, target.Inode); err != nil {
 		return err
 	}
 	return s.fileSystem.SetImmutable(ctx, getUncheckedCredentials(header), target.Inode, isImmutable)

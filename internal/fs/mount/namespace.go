@@ -103,6 +103,9 @@ func (s *server) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *f
 		if source == nil {
 			return syscall.ESTALE
 		}
+		if err := s.publishLockedFile(ctx, source); err != nil {
+			return err
+		}
 		attributes, err := s.fileSystem.Link(ctx, credentials, source.Inode, parent.Inode, name)
 		if err != nil {
 			return err
@@ -152,6 +155,9 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 		entries := []*node{getNode(s.nodes.FindChild(source)), getNode(s.nodes.FindChild(target))}
 		credentials, endChange := beginEntryChange(&input.InHeader, entries, oldParent, newParent)
 		defer endChange()
+		if err := s.publishRenamedFiles(ctx, source, target, input.Flags); err != nil {
+			return err
+		}
 		return s.resolver.Rename(ctx, dentry.Caller{ThreadID: input.Pid, Credentials: credentials}, source, target, input.Flags)
 	})
 }

@@ -42,6 +42,7 @@ func (s *server) openCreatedElsewhere(ctx context.Context, input *fuse.CreateIn,
 	if err != nil || !truncates {
 		return file, attributes, err
 	}
+	s.mappings.ForgetFailure(inode)
 	if err = s.mappings.UpdatePages(ctx, inode, pagereads.NewSuffix(0)); err == nil {
 		err = s.sizeCaches.RefreshNodes(ctx, inode, nil)
 	}

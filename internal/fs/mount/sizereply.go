@@ -99,8 +99,16 @@ func (s *server) updateFile(ctx context.Context, input *fuse.SetAttrIn, target *
 			return nil, err
 		}
 	}
+	if !isTruncation && input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
+		if err := s.mappings.PublishStores(ctx, target.Inode); err != nil {
+			return nil, err
+		}
+	}
 	attributes, err := s.changeAttributes(ctx, input, target)
 	if err == nil && isTruncation {
+		if attributes.Size == 0 {
+			s.mappings.ForgetFailure(target.Inode)
+		}
 		err = s.mappings.UpdatePages(ctx, target.Inode, pagereads.NewSuffix(attributes.Size))
 	}
 	if err != nil {

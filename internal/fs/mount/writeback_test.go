@@ -41,7 +41,7 @@ func startDirtyFile(t *testing.T) (file *remoteFile, descriptor int, mapping []b
 
 func (f *remoteFile) reconnect(t *testing.T) {
 	f.cluster.Heal()
-	waitUntil(t, "the mount is connected", func() bool { return os.Chmod(f.path, 0o600) == nil })
+	waitUntil(t, "the mount is connected", func() bool { return os.Chtimes(f.path, time.Now(), time.Time{}) == nil })
 }
 
 func TestCloseAfterFailedTruncationNeedsNoMajority(t *testing.T) {

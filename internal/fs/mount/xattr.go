@@ -75,6 +75,9 @@ func (s *server) serveBytes(header *fuse.InHeader, destination []byte, read func
 
 func (s *server) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		if err := s.publishLockedFile(ctx, target); err != nil {
+			return err
+		}
 		if acl.IsName(name) {
 			return s.changeACL(ctx, &input.InHeader, target, name, value)
 		}

@@ -65,6 +65,7 @@ func (f *mappedFile) recordFailureLocked(cause error) {
 		f.server.config.Logger.Warn("writeback of mapped pages failed", "inode", f.inode, "error", cause)
 	}
 	f.unseenFailure = cause
+	f.server.failedInodes.Store(f.inode, nil)
 	for _, handle := range f.handles {
 		handle.failure = lostStores{cause: cause, failsClose: handle.getAccessMode() == unix.O_RDWR, failsSync: true, failsUnlock: true}
 	}
@@ -74,14 +75,38 @@ func (f *mappedFile) recordFailureLocked(cause error) {
 func (f *mappedFile) reportFailure(handle *Handle, point SyncPoint) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	cause := f.unseenFailure
+	var cause error
 	if handle != nil {
 		cause = handle.failure.takeCause(point)
+	}
+	if cause == nil && point == AtSync {
+		cause = f.unseenFailure
 	}
 	if cause == nil {
 		return nil
 	}
+	// Nobody gets the result of the close at an exit, and most programs ignore that of an unlock.
+	if point == AtSync {
+		f.forgetFailureLocked()
+	}
+	return f.describeFailure(cause)
+}
+
+func (f *mappedFile) forgetFailureLocked() {
 	f.unseenFailure = nil
+	f.server.failedInodes.Delete(f.inode)
+}
+
+// ForgetFailure follows a truncation of inode to 0 bytes, or its deletion. PublishStores then succeeds again.
+func (s *Server) ForgetFailure(inode uint64) {
+	if file := s.findFile(inode); file != nil {
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		file.forgetFailureLocked()
+	}
+}
+
+func (f *mappedFile) describeFailure(cause error) error {
 	errno := unix.EIO
 	if fs.GetErrno(cause) == unix.ENOSPC {
 		errno = unix.ENOSPC

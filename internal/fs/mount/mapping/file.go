@@ -74,7 +74,7 @@ type mappedFile struct {
 	writebackState
 	flushState
 	publicationState
-	// unseenFailure is nil, or a failure that no call has reported. Later handles inherit it.
+	// unseenFailure is nil, or a failure that no fsync or msync has reported. A sync through a later handle reports it too.
 	unseenFailure error
 }
 

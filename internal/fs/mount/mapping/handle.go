@@ -112,7 +112,6 @@ func (b backingFile) close(ctx context.Context) {
 func (f *mappedFile) addHandle(handle *Handle) (needsRefresh bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	handle.failure = lostStores{cause: f.unseenFailure, failsSync: true}
 	f.handles = append(f.handles, handle)
 	f.needsCopies = f.needsCopies || handle.getAccessMode() == unix.O_RDWR
 	if !handle.isReadable() {

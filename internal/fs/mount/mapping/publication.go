@@ -7,9 +7,16 @@ package mapping
 import (
 	"context"
 	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
+
+// maxPublishingCount bounds the concurrent flushes of PublishAllStores.
+const maxPublishingCount = 16
 
 // publicationState is the part of mappedFile that describes the publications.
 type publicationState struct {
@@ -85,4 +92,59 @@ func (f *mappedFile) getLastPublication() chan struct{} {
 func (f *mappedFile) waitUntilPublished() {
 	_ = f.waitForWritebacks(context.Background())
 	<-f.getLastPublication()
+}
+
+// PublishStores precedes a call by which programs announce that inode is complete, such as its rename. It returns once the earlier
+// stores are durable and visible. After a loss, it fails until a sync has reported that, so a repeated call cannot hide it.
+func (s *Server) PublishStores(ctx context.Context, inode uint64) error {
+	f := s.findFile(inode)
+	if f == nil {
+		return nil
+	}
+	if err := f.flushStores(ctx); err != nil {
+		return err
+	}
+	if err := waitForAll(ctx, []chan struct{}{f.getLastPublication()}); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.unseenFailure != nil {
+		return fmt.Errorf("%w; truncate or delete the file, or accept its content with fsync", f.describeFailure(f.unseenFailure))
+	}
+	return nil
+}
+
+// MayHaveUnpublishedStores reports whether PublishStores can wait or fail for any inode.
+func (s *Server) MayHaveUnpublishedStores() bool {
+	return s.HasWritableFiles() || len(s.ListFailedInodes()) > 0
+}
+
+// ListFailedInodes returns the inodes for which PublishStores fails.
+func (s *Server) ListFailedInodes() (inodes []uint64) {
+	if s == nil {
+		return nil
+	}
+	for inode := range s.failedInodes.Range {
+		inodes = append(inodes, inode.(uint64))
+	}
+	return inodes
+}
+
+// PublishAllStores is PublishStores for every inode.
+func (s *Server) PublishAllStores(ctx context.Context) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(maxPublishingCount)
+	for _, file := range s.listWatchedFiles() {
+		if file.mayHaveStores.Load() {
+			workers.Go(func() error { return s.PublishStores(ctx, file.inode) })
+		}
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	if inodes := s.ListFailedInodes(); len(inodes) > 0 {
+		return fmt.Errorf("%w: the writeback of mapped pages of inodes %#x failed", unix.EIO, inodes)
+	}
+	return nil
 }

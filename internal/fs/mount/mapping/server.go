@@ -60,6 +60,8 @@ type Server struct {
 	// writebackCount counts the unanswered writebacks.
 	writebackCount atomic.Int32
 	writableFiles  writableFiles
+	// failedInodes has a key for each file with mappedFile.unseenFailure.
+	failedInodes sync.Map
 	// readCount counts the page reads.
 	readCount        atomic.Uint64
 	storeInterceptor atomic.Pointer[func(nodeID uint64) error]

@@ -1,0 +1,20 @@
+# U4: `rename` and `link` published a file without its mapped stores
+
+**Found by** an independent test. A program filled a mapping and renamed the file, as with `numpy.memmap` and `os.rename`. Another mount read zeros at the new name. If the program exited during an outage, they stayed zeros, and no call failed.
+
+**Cause.** Only calls that use a file's bytes flushed its stores. A failed writeback was reported only through a descriptor, and the `close` of an exiting process counted as that report.
+
+**Fix** (`mount/publishstores.go`). `rename`, `link`, `chmod`, `chown`, `setxattr` and `chattr +i` first commit the stores and wait for the other mounts. After a loss they fail, until `fsync` or `msync` has reported it, or the file has been truncated to 0 bytes or deleted. Their own failure clears nothing, so a repeated `mv` fails again.
+
+The rename of a directory must find the files below it, but a file does not know its directories, and other mounts can move or link it. It therefore flushes all writable files of the mount. If one has failed, or that takes over 20 ms, it also searches the tree, and ends with whichever finishes first. An unrelated file thus neither fails the rename nor delays it beyond the search.
+
+**Rejected.**
+
+- The node table's path of each file. It is outdated after a remote rename, lacks other links, and ends when the kernel forgets a closed file.
+- A mark in the inode, which other mounts would see and which would survive the mount. No request announces the first store, so every `O_RDWR` mapping would need the mark, at a commit each. A killed mount would then leave intact files that cannot be renamed.
+
+**Cost.** While the mount has a writable mapping, a rename reads its entry once more, and the rename of a directory flushes each such file. While it remembers a loss, each rename of a directory lists that tree.
+
+**What remains.** Only the writer's mount knows of its stores. A rename on another mount, or a separate marker file, still needs `msync` first.
+
+**Tests.** `TestPublishingCallsCommitStoresFirst`, `TestPublishingCallsKeepFailingAfterLostStores`, `TestLostStoresStopBlockingARename`. The helper `reconnect` of the older tests probed the connection with `chmod`, which now fails after their lost stores, and uses `utimensat` instead.
