@@ -1,6 +1,7 @@
 package fs_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -233,7 +235,10 @@ type advancingCache struct {
 }
 
 func (c *advancingCache) Refresh(ctx context.Context, version fs.ContentVersion) error {
-	time.Sleep(c.delay)
+	for range c.delay / time.Second {
+		time.Sleep(time.Second)
+		clock.RecordProgress(ctx)
+	}
 	return c.testCache.Refresh(ctx, version)
 }
 
@@ -254,4 +259,25 @@ func TestBlockedCacheExpiresNoOtherCache(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWriterOutwaitsARefreshOnlyWhileItAdvances(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+		cache := &advancingCache{&testCache{}, 3 * cluster.kv.GetTimeout()}
+		cache.set = reader.AddCache(reader.openFile("file").GetInode(), cache)
+		require.NoError(t, getError(cache.set.Confirm(t.Context(), fs.ContentVersion{}, true)))
+		time.Sleep(2 * cache.delay)
+		require.GreaterOrEqual(t, appendAndCheck(t, file, cache.testCache), cache.delay)
+
+		stuck := &blockedCache{testCache: cache.testCache}
+		stuck.isBlocked.Store(true)
+		// This hides IsBlocked.
+		reader.AddCache(file.GetInode(), struct{ fs.Cache }{stuck})
+		cache.set.RemoveCache(cache)
+		require.ErrorIs(t, getError(file.Append(t.Context(), superuser, bytes.NewReader([]byte{1}), 1)), context.DeadlineExceeded)
+		stuck.isBlocked.Store(false)
+		cache.set.RemoveCache(struct{ fs.Cache }{stuck})
+		time.Sleep(time.Second)
+	})
 }

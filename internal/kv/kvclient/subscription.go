@@ -15,7 +15,8 @@ const minCoveringLease = 100 * time.Millisecond
 
 // Subscriber is a cache that a Subscription keeps current.
 type Subscriber interface {
-	// Refresh returns once the cache holds nothing older than version. Writers wait for it. Calls do not overlap.
+	// Refresh returns once the cache holds nothing older than version. Writers wait for it, and its clock.RecordProgress
+	// restarts their timeouts. Calls do not overlap.
 	Refresh(ctx context.Context, version wire.HeaderVersion) error
 	// Expire disables the cache, because writers are about to stop waiting for it. It can overlap
 	// Refresh, and is followed by one when the subscription has been renewed.
@@ -66,6 +67,8 @@ type Subscription struct {
 	needsEveryChange, mayBeGrowthOnly bool
 	// needsRefresh makes runRefreshes call Refresh again, and isAwaited makes it report that to the leader at once.
 	needsRefresh, isAwaited, isRefreshing bool
+	// slowRefresh is nil unless a Refresh has been running for stalledRefreshDuration.
+	slowRefresh *clock.CallProgress
 	// wasAwaited reports that a writer has waited for the subscription, and may still.
 	wasAwaited              bool
 	isRegistering, isClosed bool

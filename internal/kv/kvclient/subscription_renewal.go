@@ -155,6 +155,7 @@ func (s *Subscription) beginRequest() *wire.Subscribe {
 		AcknowledgedTimestamp: s.acknowledged.Timestamp,
 		AcknowledgedLength:    s.acknowledged.Length,
 		IsGrowthOnly:          !s.needsEveryChange,
+		IsAdvancing:           s.isAdvancing(),
 	}
 }
 

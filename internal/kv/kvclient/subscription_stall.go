@@ -15,18 +15,32 @@ const stalledRefreshDuration = 1200 * time.Millisecond
 // waiting for as long. After stalledRefreshDuration, a blocked subscriber therefore acknowledges each awaited change by an expiry.
 func (s *Subscription) runRefresh(ctx context.Context, version wire.HeaderVersion) error {
 	ctx, cancel := context.WithCancel(ctx)
+	refreshContext, progress := clock.WithSeparateCallProgress(ctx)
 	finished := make(chan struct{})
 	timer := time.AfterFunc(stalledRefreshDuration, func() {
 		defer close(finished)
+		s.setSlowRefresh(progress)
+		defer s.setSlowRefresh(nil)
 		for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, maxRetryDelay) {
 			s.acknowledgeByExpiry(ctx)
 		}
 	})
-	err := s.subscriber.Refresh(ctx, version)
+	err := s.subscriber.Refresh(refreshContext, version)
 	if cancel(); !timer.Stop() {
 		<-finished
 	}
 	return err
+}
+
+func (s *Subscription) setSlowRefresh(progress *clock.CallProgress) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.slowRefresh = progress
+}
+
+// isAdvancing reports recent progress of a slow Refresh. It needs the mutex.
+func (s *Subscription) isAdvancing() bool {
+	return s.slowRefresh != nil && time.Since(s.slowRefresh.GetLastTime()) < wire.SubscriptionDuration
 }
 
 func (s *Subscription) acknowledgeByExpiry(ctx context.Context) {

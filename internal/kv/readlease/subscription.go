@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -25,6 +26,7 @@ type subscriber struct {
 	isNotified   bool
 	isGrowthOnly bool
 	wasProxied   bool
+	isAdvancing  bool
 	// updated, if not nil, is closed by the client's next request.
 	updated chan struct{}
 }
@@ -77,6 +79,7 @@ func (t *Table) Subscribe(clientID uint64, key Key, request *wire.Subscribe, ten
 		acknowledged: getAcknowledgedVersion(request),
 		isGrowthOnly: request.IsGrowthOnly,
 		wasProxied:   request.WasProxied,
+		isAdvancing:  request.IsAdvancing,
 	}
 	if request.IsCanceled {
 		entry.expiry = 0
@@ -145,7 +148,7 @@ func (t *Table) notifySubscriber(clientID uint64, entry *subscriber, change *wir
 // WaitForSubscribers publishes change, and returns once each of its subscribers has acknowledged it, canceled or expired.
 func (t *Table) WaitForSubscribers(ctx context.Context, writerID uint64, change *wire.Change) error {
 	for clientIDs := t.Publish(writerID, change); len(clientIDs) > 0; {
-		updated, remaining := t.watchSubscriber(clientIDs[0], change)
+		updated, remaining := t.watchSubscriber(ctx, clientIDs[0], change)
 		if updated == nil {
 			// A proxy stops waiting for a client that has subscribed here since the start of this call.
 			if clientIDs = clientIDs[1:]; len(clientIDs) == 0 {
@@ -163,8 +166,8 @@ func (t *Table) WaitForSubscribers(ctx context.Context, writerID uint64, change 
 	return nil
 }
 
-// watchSubscriber returns nil unless clientID has yet to acknowledge change.
-func (t *Table) watchSubscriber(clientID uint64, change *wire.Change) (updated <-chan struct{}, remaining time.Duration) {
+// watchSubscriber returns nil unless clientID has yet to acknowledge change. It passes the progress of that client to the call of ctx.
+func (t *Table) watchSubscriber(ctx context.Context, clientID uint64, change *wire.Change) (updated <-chan struct{}, remaining time.Duration) {
 	key := getChangedKey(change)
 	s := t.lockShard(key)
 	defer s.mutex.Unlock()
@@ -173,6 +176,9 @@ func (t *Table) watchSubscriber(clientID uint64, change *wire.Change) (updated <
 		return nil, 0
 	}
 	t.notifySubscriber(clientID, entry, change)
+	if entry.isAdvancing {
+		clock.RecordProgress(ctx)
+	}
 	if entry.updated == nil {
 		entry.updated = make(chan struct{})
 	}

@@ -1277,7 +1277,9 @@ type Subscribe struct {
 	// extension_nanoseconds is added to a registered grant. SubscriberFieldExtension of that key must be at least as high.
 	ExtensionNanoseconds int64 `protobuf:"varint,8,opt,name=extension_nanoseconds,json=extensionNanoseconds,proto3" json:"extension_nanoseconds,omitempty"`
 	// was_proxied reports that a writer may have been waiting for the client through a lease proxy.
-	WasProxied    bool `protobuf:"varint,9,opt,name=was_proxied,json=wasProxied,proto3" json:"was_proxied,omitempty"`
+	WasProxied bool `protobuf:"varint,9,opt,name=was_proxied,json=wasProxied,proto3" json:"was_proxied,omitempty"`
+	// is_advancing reports recent progress of the client's work on a change, which restarts the timeouts of its writer.
+	IsAdvancing   bool `protobuf:"varint,10,opt,name=is_advancing,json=isAdvancing,proto3" json:"is_advancing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1366,13 @@ func (x *Subscribe) GetExtensionNanoseconds() int64 {
 func (x *Subscribe) GetWasProxied() bool {
 	if x != nil {
 		return x.WasProxied
+	}
+	return false
+}
+
+func (x *Subscribe) GetIsAdvancing() bool {
+	if x != nil {
+		return x.IsAdvancing
 	}
 	return false
 }
@@ -2772,7 +2781,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"header_key\x18\x03 \x01(\fR\theaderKey\x12*\n" +
-	"\x11max_window_length\x18\x04 \x01(\x03R\x0fmaxWindowLength\"\xdd\x02\n" +
+	"\x11max_window_length\x18\x04 \x01(\x03R\x0fmaxWindowLength\"\x80\x03\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\x16acknowledged_timestamp\x18\x02 \x01(\x03R\x15acknowledgedTimestamp\x12/\n" +
@@ -2783,7 +2792,9 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x10registration_key\x18\a \x01(\fR\x0fregistrationKey\x123\n" +
 	"\x15extension_nanoseconds\x18\b \x01(\x03R\x14extensionNanoseconds\x12\x1f\n" +
 	"\vwas_proxied\x18\t \x01(\bR\n" +
-	"wasProxiedJ\x04\b\x05\x10\x06\"\x85\x01\n" +
+	"wasProxied\x12!\n" +
+	"\fis_advancing\x18\n" +
+	" \x01(\bR\visAdvancingJ\x04\b\x05\x10\x06\"\x85\x01\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +

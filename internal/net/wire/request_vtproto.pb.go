@@ -444,6 +444,7 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r.IsCanceled = m.IsCanceled
 	r.ExtensionNanoseconds = m.ExtensionNanoseconds
 	r.WasProxied = m.WasProxied
+	r.IsAdvancing = m.IsAdvancing
 	if rhs := m.RegistrationKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1979,6 +1980,16 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAdvancing {
+		i--
+		if m.IsAdvancing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.WasProxied {
 		i--
@@ -3742,6 +3753,9 @@ func (m *Subscribe) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtensionNanoseconds))
 	}
 	if m.WasProxied {
+		n += 2
+	}
+	if m.IsAdvancing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6720,6 +6734,26 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasProxied = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdvancing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdvancing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

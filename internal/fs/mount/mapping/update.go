@@ -66,6 +66,7 @@ func (f *mappedFile) Refresh(ctx context.Context, version fs.ContentVersion) err
 	}
 	f.followSize(version.Length)
 	if f.mayLackVersion(version) {
+		defer clock.BeginQueueWait(ctx, f.getPageUpdateTime)()
 		// The end of the mount does not end the context of a subscription.
 		ctx, cancel := f.server.config.NewContext(maxRequestLength)
 		defer cancel()
