@@ -15,3 +15,15 @@ A node also keeps its pages after its own writeback: the commit returns the vers
 **What remains.** The mount cannot find the buffer of an AIO or io_uring read or of an uninspectable caller, and takes no part in an `O_DIRECT` read of another filesystem. Those can still lose bytes if anything else drops the pages during the read: another change of the file, or an `mmap`. The latter sends no request, so the mount can neither delay nor notice it. For the read of another filesystem, no fix is possible with direct I/O: `invalidate_complete_folio2` ignores the references to a page, and the mount learns of neither the pin nor the end of that read.
 
 **Tests.** `TestReadIntoMappingSurvivesTheDropOfItsPages`, `TestOwnWritebackDropsNoPage`, `TestConcurrentCallsLoseNoBytes`.
+
+## AIO reads across an expiry
+
+An outage both delays a read and makes the mount expire the read's pinned buffer, so an AIO read into a mapping was almost certain to lose its bytes. Requests are synchronous now, so the thread is still in `io_submit`, and `DeliverRead` finds the buffer among its entries (`decodeRead`). It gives up if two entries contain the request, if the call has over 256, or if the process has an io_uring, because a store to the wrong buffer would corrupt the program. `TestAIOReadIntoMappingSurvivesAnExpiry` shows it. The two older tests of pinned pages would now pass whatever the mount drops, so they use reads that it does not deliver.
+
+**Still open:** io_uring, those AIO calls, reads of snapshots or through overlayfs, and `O_DIRECT` reads of another filesystem. `TestRingReadIntoMappingSurvivesAnExpiry` is an expected failure. A prototype on a small FUSE server recovered such bytes:
+
+1. It held the writeback of the first page of an invalidation, which has then unmapped its whole range.
+2. `POSIX_FADV_DONTNEED` evicted the pages without another reference.
+3. It spliced the others into a pipe, and compared them with their copies before each page read and sync.
+
+That was not built into the mount. It adds a second path for stores. A page that is read again before the direct read ends shows old bytes until the next comparison. And the guard of a stopped mount, which drops the pages first in the case of a stall, would need all of it too.

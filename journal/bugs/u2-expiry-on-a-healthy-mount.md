@@ -14,6 +14,6 @@
 2. `CacheSet.ExpireBlocked` expires the blocked caches, and refreshes the others.
 3. An update is blocked only while it makes no progress. Each updated page counts, and each commit for which it waits. That progress also restarts the timeouts of the local calls that wait for the update.
 
-**Cost.** A writer now waits for the whole update of pages that can have stores. That takes one notification for each run of changed bytes, on four threads for each 64 MiB. If it outlasts the writer's timeout, the write gives `EIO` after its commit. If the bytes of such a file are in an unavailable range, its writers wait 5 s instead of 1.2 s, so that a failover of that range drops no page.
+**Cost.** A writer now waits for the whole update of pages that can have stores. That takes one notification for each run of changed bytes, on four threads for each 64 MiB. A write of 256 MiB that changed six of every eight bytes took 25 s instead of 2 s, on a machine with a load of about 100. That was the writer's timeout, so renewals now carry `Subscribe.is_advancing`, which restarts it. 512 MiB then succeeded in 41 s. A drop of the pages that have never been dirty would be quick, but a read can pin one between that check and the drop. If the bytes of such a file are in an unavailable range, its writers wait 5 s instead of 1.2 s, so that a failover of that range drops no page.
 
-**Tests.** `TestOwnChangeExpiresNoBlockedCache`, `TestBlockedCacheExpiresNoOtherCache`, `TestSlowUpdateDropsNoPage`.
+**Tests.** `TestOwnChangeExpiresNoBlockedCache`, `TestBlockedCacheExpiresNoOtherCache`, `TestSlowUpdateDropsNoPage`, `TestWriterOutwaitsARefreshOnlyWhileItAdvances`.

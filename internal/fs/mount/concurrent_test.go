@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,6 +58,8 @@ type byteOwner struct {
 	path   string
 	// local is on the thread's mount, and remote is read-only on the other one.
 	local, remote mappedFile
+	// remoteWriter is a descriptor on the other mount.
+	remoteWriter int
 	// source is a file of this thread on its mount, and pipe the two ends of a pipe.
 	source int
 	pipe   [2]int
@@ -96,6 +99,7 @@ func runOwner(t *testing.T, mounts mountPair, index, mountIndex int) {
 		}
 	}()
 	o.local, o.remote = o.openMapped(o.path, unix.O_RDWR), o.openMapped(mounts[1-mountIndex]+"/file", unix.O_RDONLY)
+	o.remoteWriter = openFile(t, mounts[1-mountIndex]+"/file", unix.O_WRONLY)
 	o.source = openFile(t, fmt.Sprintf("%s.%d", o.path, index), unix.O_RDWR|unix.O_CREAT)
 	require.NoError(t, unix.Pipe2(o.pipe[:], unix.O_CLOEXEC))
 	stepCount := 0
@@ -181,10 +185,10 @@ func (o *byteOwner) requireLength(expected, length int, err error) {
 // changeBytes replaces bytes within the file by one of the calls that can.
 func (o *byteOwner) changeBytes(offset, length int) {
 	data, descriptor, mapped := o.generateData(length), o.local.descriptor, o.local.mapping[offset:][:length]
-	methods := []string{"store", "store", "store", "read into mapping", "pwrite", "pwritev", "AIO", "punch", "copy_file_range", "sendfile"}
+	methods := []string{"store", "store", "store", "read into mapping", "AIO into mapping", "reply", "pwrite", "pwritev", "AIO", "punch", "copy_file_range", "sendfile"}
 	method := methods[o.random.IntN(len(methods))]
 	o.recordStep("%s %d+%d", method, offset, length)
-	if slices.Contains([]string{"read into mapping", "copy_file_range", "sendfile"}, method) {
+	if slices.Contains([]string{"read into mapping", "AIO into mapping", "copy_file_range", "sendfile"}, method) {
 		writeAt(o.t, o.source, data, 0)
 	}
 	count, err := length, error(nil)
@@ -195,6 +199,11 @@ func (o *byteOwner) changeBytes(offset, length int) {
 	case "read into mapping":
 		count, err = unix.Pread(o.source, mapped, 0)
 		o.hasStores = true
+	case "AIO into mapping":
+		count = runAIO(o.t, asyncRequest{descriptor: o.source, data: mapped})
+		o.hasStores = true
+	case "reply":
+		o.replyToRemoteWrite(offset, data)
 	case "pwrite":
 		count, err = unix.Pwrite(descriptor, data, int64(offset))
 	case "pwritev":
@@ -213,6 +222,20 @@ func (o *byteOwner) changeBytes(offset, length int) {
 	}
 	o.requireLength(length, count, err)
 	copy(o.expected[offset:], data)
+}
+
+// replyToRemoteWrite stores reply at offset as soon as a read shows a write of the other mount there, which may not have returned.
+func (o *byteOwner) replyToRemoteWrite(offset int, reply []byte) {
+	o.syncStores()
+	request := o.generateData(len(reply))
+	request[0] = ^o.expected[offset]
+	var write sync.WaitGroup
+	defer write.Wait()
+	write.Go(func() { assert.NoError(o.t, getError(unix.Pwrite(o.remoteWriter, request, int64(offset)))) })
+	for !o.t.Failed() && !bytes.Equal(request, readAt(o.t, o.local.descriptor, len(request), int64(offset))) {
+	}
+	copy(o.local.mapping[offset:], reply)
+	o.hasStores = true
 }
 
 // checkBytes reads bytes within the file by one of the calls that can, on each mount on which they must be visible.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
@@ -37,6 +38,47 @@ func TestSpliceOfGrowingFileNeverEndsInZeros(t *testing.T) {
 			if bytes.Contains(readAt(t, destination, length, 0), []byte{0}) {
 				return fmt.Errorf("a copy of %d bytes has zeros", length)
 			}
+		}
+		return nil
+	})
+}
+
+// The kernel sends no request for syncfs, and the dirty pages are on another connection.
+func TestSyncfsCommitsMappedStores(t *testing.T) {
+	file, descriptor, _ := startDirtyFile(t)
+	require.NoError(t, unix.Syncfs(descriptor))
+	data := make([]byte, len("new"))
+	require.NoError(t, getError(file.writer.ReadAt(t.Context(), data, 0)))
+	// The kernel's own writeback can precede that read.
+	knownbug.ExpectIntermittentFailure(t, "U8", func() error {
+		if string(data) != "new" {
+			return fmt.Errorf("another client reads %q after syncfs", data)
+		}
+		return nil
+	})
+}
+
+// Another client reads the write, and tells the storing thread before the mount has got its update.
+func TestStoreThatFollowsAWriteObservedElsewhereSurvives(t *testing.T) {
+	update, store := newEvent(), newEvent()
+	file, mapping := startUpdatedFile(t, 0, func(*remoteFile, []byte, func()) error {
+		update.signal()
+		store.wait(t, "store")
+		return nil
+	})
+	var change fs.PendingChange
+	file.commitWithoutWait(t, &change, []byte("REQ"))
+	update.wait(t, "update")
+	data := make([]byte, len("REQ"))
+	require.NoError(t, getError(file.writer.ReadAt(t.Context(), data, 0)))
+	require.Equal(t, "REQ", string(data))
+	copyInKernel(t, mapping, []byte("ack"))
+	store.signal()
+	require.NoError(t, openFileSystem(t, file.cluster).WaitForCaches(t.Context(), &change))
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	knownbug.ExpectFailure(t, "U51", func() error {
+		if data := readAt(t, openFile(t, file.path, unix.O_RDONLY), len("ack"), 0); string(data) != "ack" {
+			return fmt.Errorf("the file has %q after msync", data)
 		}
 		return nil
 	})

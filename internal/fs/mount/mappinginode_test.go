@@ -258,7 +258,7 @@ func (f *remoteFile) repeatUntilNoLapse(t *testing.T, fileSystem *fs.FileSystem,
 	}
 }
 
-// The read has pinned the pages of its buffer, and fills them only at its reply (N16).
+// The read has pinned the pages of its buffer, and fills them only at its reply (N16). The mount would deliver an AIO read itself.
 func TestAsynchronousReadIntoMappingSurvivesChangesOfItsPages(t *testing.T) {
 	file := startGrowingFile(t)
 	writeFile(t, file.path+".input", []byte("!"))
@@ -272,7 +272,7 @@ func TestAsynchronousReadIntoMappingSurvivesChangesOfItsPages(t *testing.T) {
 		file.repeatUntilNoLapse(t, file.fileSystem, func() func() {
 			writeAt(t, file.descriptor, []byte("?"), 0)
 			request, release := blockNextCall(t, &file.beforeRead)
-			file.calls.Go(func() { assert.Equal(t, 1, runAIO(t, asyncRequest{descriptor: input, data: file.mapping[:1]})) })
+			file.calls.Go(func() { assert.Equal(t, 1, runIOURing(t, asyncRequest{descriptor: input, data: file.mapping[:1]})) })
 			request.wait(t, "asynchronous read")
 			change()
 			release()

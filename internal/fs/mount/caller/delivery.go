@@ -20,6 +20,9 @@ import (
 // maxDeliveryCount bounds the stores to one page, each of which loses only a race of a few instructions.
 const maxDeliveryCount = 100
 
+// maxDeliveredBatchLength bounds the calls of io_submit that are searched, because each of their requests reads all entries.
+const maxDeliveredBatchLength = 256
+
 // mappingQuery is struct procmap_query of Linux 6.11.
 type mappingQuery struct {
 	size, flags, address     uint64
@@ -100,14 +103,14 @@ func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error
 	}), err
 }
 
-// DeliverRead stores data, the reply to request, in the buffer of the blocked read call that has made
+// DeliverRead stores data, the reply to request, in the buffer of the blocked read call or AIO read that has made
 // request, if that buffer is a shared mapping. It can block in a page fault on a file of the mount.
 func (i *Inspector) DeliverRead(request Request, data []byte) error {
 	blockedCall, err := i.readSystemCall(request.ThreadID)
 	if err != nil {
 		return ignoreNotInspectable(err)
 	}
-	arguments, err := decodeTransfer(request.ThreadID, blockedCall)
+	arguments, err := decodeRead(request, blockedCall)
 	if err != nil || arguments.isWrite {
 		return ignoreNotInspectable(err)
 	}
@@ -124,12 +127,51 @@ func (i *Inspector) DeliverRead(request Request, data []byte) error {
 	if err != nil || position < 0 || position+int64(request.Length) > sumLengths(arguments.segments) {
 		return ignoreNotInspectable(err)
 	}
-	if i.limits.getRequestLength(arguments.segments, position, sumLengths(arguments.segments)) != request.Length && hasRing(request.ThreadID) {
-		return nil // A ring has made the request on the return path of that call.
+	hasRequestLength := i.limits.getRequestLength(arguments.segments, position, sumLengths(arguments.segments)) == request.Length
+	if (!hasRequestLength || blockedCall.number == unix.SYS_IO_SUBMIT) && hasRing(request.ThreadID) {
+		return nil // A ring may have made the request on the return path of that call.
 	}
 	return runWithoutDescriptors(func() error {
 		return storeSegments(request.ThreadID, sliceSegments(arguments.segments, position, len(data)), data)
 	})
+}
+
+// decodeRead is decodeTransfer that also finds the read of an io_submit that contains request.
+// Several such reads are an error, because the program can already be reusing the buffer of one that has completed.
+func decodeRead(request Request, blockedCall systemCall) (transfer, error) {
+	if blockedCall.number != unix.SYS_IO_SUBMIT || blockedCall.arguments[1] > maxDeliveredBatchLength {
+		return decodeTransfer(request.ThreadID, blockedCall)
+	}
+	submissions, err := listAIOSubmissions(request.ThreadID, blockedCall, false)
+	if err != nil {
+		return transfer{}, err
+	}
+	var matches []transfer
+	for _, candidate := range submissions {
+		if candidate.offset < 0 || candidate.offset > request.Offset {
+			continue
+		}
+		segments, err := candidate.listSegments(request.ThreadID)
+		if err != nil {
+			return transfer{}, err
+		}
+		if request.Offset-candidate.offset+int64(request.Length) <= sumLengths(segments) {
+			matches = append(matches, transfer{descriptor: candidate.descriptor, segments: segments, offset: candidate.offset})
+		}
+	}
+	if len(matches) > 1 {
+		matches = slices.DeleteFunc(matches, func(match transfer) bool { return isOfOtherFile(request, match.descriptor) })
+	}
+	if len(matches) != 1 {
+		return transfer{}, fmt.Errorf("%w: %d AIO reads of thread %d contain the request", ErrNotInspectable, len(matches), request.ThreadID)
+	}
+	return matches[0], nil
+}
+
+// isOfOtherFile reports whether descriptor is known not to refer to the file of request.
+func isOfOtherFile(request Request, descriptor int32) bool {
+	status, err := readFileStatus(request.ThreadID, descriptor)
+	return err == nil && (status.Ino != request.Inode || unix.Mkdev(status.Dev_major, status.Dev_minor) != request.Device)
 }
 
 // storeSegments returns once the current pages of segments have had data. The store pins

@@ -17,7 +17,9 @@ const (
 	// maxEntryCount is the default of fs.aio-max-nr, and also covers the largest ring.
 	maxEntryCount = 65536
 
+	aioRead        = 0
 	aioWrite       = 1
+	aioReadVector  = 7
 	aioWriteVector = 8
 
 	ringReadVector       = 1
@@ -50,12 +52,17 @@ type submission struct {
 // listSubmissions returns the writes of blockedCall if that is io_submit, and otherwise the entries of the thread's rings.
 func listSubmissions(threadID uint32, blockedCall systemCall) ([]submission, error) {
 	if blockedCall.number == unix.SYS_IO_SUBMIT {
-		return listAIOSubmissions(threadID, blockedCall)
+		return listAIOSubmissions(threadID, blockedCall, true)
 	}
 	return listRingSubmissions(threadID)
 }
 
-func listAIOSubmissions(threadID uint32, call systemCall) (submissions []submission, _ error) {
+// listAIOSubmissions returns the writes of call, which is io_submit, or its reads unless isWrite.
+func listAIOSubmissions(threadID uint32, call systemCall, isWrite bool) (submissions []submission, _ error) {
+	plainOpcode, vectorOpcode := uint16(aioRead), uint16(aioReadVector)
+	if isWrite {
+		plainOpcode, vectorOpcode = aioWrite, aioWriteVector
+	}
 	order := binary.NativeEndian
 	pointer, entry := make([]byte, getWordLength(call.isCompat)), make([]byte, entryLength)
 	for index := range min(call.arguments[1], maxEntryCount) {
@@ -68,11 +75,11 @@ func listAIOSubmissions(threadID uint32, call systemCall) (submissions []submiss
 		} else if err != nil {
 			return nil, err
 		}
-		if opcode := order.Uint16(entry[16:]); opcode == aioWrite || opcode == aioWriteVector {
+		if opcode := order.Uint16(entry[16:]); opcode == plainOpcode || opcode == vectorOpcode {
 			submissions = append(submissions, submission{
 				flags: order.Uint32(entry[12:]), descriptor: int32(order.Uint32(entry[20:])),
 				address: order.Uint64(entry[24:]), length: order.Uint64(entry[32:]), offset: int64(order.Uint64(entry[40:])),
-				isWrite: true, isVector: opcode == aioWriteVector, isCompat: call.isCompat,
+				isWrite: isWrite, isVector: opcode == vectorOpcode, isCompat: call.isCompat,
 			})
 		}
 	}

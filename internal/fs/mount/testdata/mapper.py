@@ -52,13 +52,18 @@ def store_bytes(address, encoded_data):
 
 
 def read_asynchronously(system_calls, descriptor, address, length):
-    """Reads from offset 0 with Linux AIO, and returns the result of the event."""
+    """Reads from offset 0 with Linux AIO, and returns the result of the event.
+
+    A second read of those bytes into private memory keeps the mount from finding the buffer, which it would fill itself.
+    """
     io_setup, io_submit, io_getevents = system_calls
     context = ctypes.c_long()
-    control_block = ctypes.create_string_buffer(struct.pack("=20xIQQ24x", descriptor, address, length))
+    private_buffer = ctypes.create_string_buffer(length)
+    addresses = (address, ctypes.addressof(private_buffer))
+    control_blocks = [ctypes.create_string_buffer(struct.pack("=20xIQQ24x", descriptor, start, length)) for start in addresses]
     event = (ctypes.c_int64 * 4)()
-    call_libc("syscall", io_setup, 1, ctypes.byref(context))
-    call_libc("syscall", io_submit, context, 1, ctypes.byref(ctypes.pointer(control_block)))
+    call_libc("syscall", io_setup, 2, ctypes.byref(context))
+    call_libc("syscall", io_submit, context, 2, (ctypes.c_void_p * 2)(*map(ctypes.addressof, control_blocks)))
     call_libc("syscall", io_getevents, context, 1, 1, event, 0)
     return event[2]
 
