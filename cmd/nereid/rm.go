@@ -65,7 +65,7 @@ func runRemove(ctx context.Context, options removeOptions, arguments []string) (
 		if target.isCluster {
 			err = errors.Join(err, removePath(ctx, cluster, target.path, options.isRecursive))
 		} else {
-			err = errors.Join(err, removeMountedPath(strings.TrimRight(target.path, "/"), options.isRecursive))
+			err = errors.Join(err, removeMountedPath(target.path, options.isRecursive))
 		}
 	}
 	return err

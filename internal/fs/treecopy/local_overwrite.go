@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/atomicfile"
 	"github.com/nereidfs/nereid/internal/fs/acl"
+	"github.com/nereidfs/nereid/internal/fs/mountedpath"
 )
 
 // contentXattrs are valid only for the bytes of their file.
@@ -99,27 +101,68 @@ func (f *PendingFile) Commit() error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
-	err := f.checkCurrentEntry(written)
-	if err == nil {
-		err = f.parent.renameChild(f.temporaryName, f.name, 0)
-	}
-	if err != nil {
+	if err := f.replaceDestination(written); err != nil {
 		return fmt.Errorf("replace %s: %w", f.Name(), err)
 	}
-	err = atomicfile.SyncParent(f.parent.getChildPath(f.name))
+	err := atomicfile.SyncParent(f.parent.getChildPath(f.name))
 	if errors.Is(err, fs.ErrPermission) { // Only a reader can open a directory, and a copy needs no read permission.
 		return unix.Syncfs(int(f.Fd()))
 	}
 	return err
 }
 
-// checkCurrentEntry accepts another inode than f.existing only if it has the permissions of written, as the result of a concurrent copy has.
-func (f *PendingFile) checkCurrentEntry(written localInode) error {
-	ctx := context.Background()
-	current, err := f.parent.findEntry(ctx, f.name)
+// replaceDestination overwrites a file that has appeared in a mount, because another client may have it open.
+func (f *PendingFile) replaceDestination(written localInode) error {
+	origin, err := written.getOrigin(context.Background())
+	if err != nil {
+		return err
+	}
+	if origin.Inode != 0 {
+		if err := f.parent.renameChild(f.temporaryName, f.name, unix.RENAME_NOREPLACE); !errors.Is(err, unix.EEXIST) {
+			return err
+		}
+	}
+	current, err := openDescriptor(f.parent.getChildPath(f.name), unix.O_NOFOLLOW)
 	if errors.Is(err, unix.ENOENT) {
-		return nil
+		return f.parent.renameChild(f.temporaryName, f.name, 0)
 	} else if err != nil {
+		return err
+	}
+	defer current.close()
+	if err := f.checkCurrentEntry(localInode{current}, written); err != nil {
+		return err
+	} else if origin.Inode != 0 {
+		return omitPath(overwriteMountedFile(current, written.descriptor))
+	}
+	return f.parent.renameChild(f.temporaryName, f.name, 0)
+}
+
+func overwriteMountedFile(destination, source descriptor) error {
+	input, err := source.reopenFile("")
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	output, err := mountedpath.BeginWrite(destination.getPath())
+	if err != nil {
+		return err
+	}
+	defer output.Abort()
+	if err := output.Truncate(0); err != nil {
+		return err
+	}
+	// The wrappers hide copy_file_range, which is no part of a transaction.
+	if _, err := io.CopyBuffer(struct{ io.Writer }{output}, struct{ io.Reader }{input}, make([]byte, bufferBytes)); err != nil {
+		return err
+	}
+	return output.Commit()
+}
+
+// checkCurrentEntry accepts another inode than f.existing only if it has the permissions of written, as the result of a concurrent copy has.
+func (f *PendingFile) checkCurrentEntry(opened, written localInode) error {
+	ctx := context.Background()
+	current, err := opened.findEntry(ctx, "")
+	if err != nil {
 		return err
 	}
 	if f.existing != nil {
@@ -133,10 +176,10 @@ func (f *PendingFile) checkCurrentEntry(written localInode) error {
 	}
 	// An error leaves a list empty, as it is without an ACL.
 	expectedACL, _ := written.getXattr(ctx, acl.AccessName)
-	currentACL, _ := readSizedValue(func(destination []byte) (int, error) {
-		return unix.Lgetxattr(f.parent.getChildPath(f.name), acl.AccessName, destination)
-	})
-	if current.Mode != expected.Mode || current.UserID != expected.UserID || current.GroupID != expected.GroupID || string(currentACL) != string(expectedACL) {
+	currentACL, _ := opened.getXattr(ctx, acl.AccessName)
+	if current.LinkCount > 1 { // Any user may have made this link.
+		return fmt.Errorf("%w, and has %d names", errDestinationChanged, current.LinkCount)
+	} else if current.Mode != expected.Mode || current.UserID != expected.UserID || current.GroupID != expected.GroupID || string(currentACL) != string(expectedACL) {
 		return fmt.Errorf("%w, and has another type, owner, mode or ACL than its replacement", errDestinationChanged)
 	}
 	return nil

@@ -72,10 +72,7 @@ func findParent(path string, target *entry) (parent descriptor, name string, _ e
 func (d descriptor) openParent(path string) (parent descriptor, name string, _ error) {
 	parentPath, name := filepath.Split(strings.TrimRight(path, "/"))
 	number, err := unix.Openat(int(d), cmp.Or(parentPath, "."), unix.O_DIRECTORY|unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return -1, "", fmt.Errorf("open directory %q: %w", parentPath, err)
-	}
-	return descriptor(number), name, nil
+	return descriptor(number), name, err
 }
 
 // readLink reads d itself if name is empty.

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -14,6 +15,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
+
+// runWithBothForms runs check on a cluster for each form of a path. root, followed by a slash, names the root of the filesystem in a command.
+func runWithBothForms(t *testing.T, mountCount int, check func(t *testing.T, c *cluster, root string)) {
+	t.Parallel()
+	for _, form := range []string{"cluster", "mount"} {
+		t.Run(form, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, mountCount)
+			check(t, c, map[string]string{"cluster": "nereid:", "mount": c.getMountPath(0, "")}[form])
+		})
+	}
+}
 
 // commandCheck gets two names of one absent path: argument, for commands, and mountedPath.
 type commandCheck func(t *testing.T, c *cluster, localPath, argument, mountedPath string)
@@ -102,12 +115,22 @@ func checkPlantedDestinations(t *testing.T, c *cluster, localPath, _, mountedPat
 	}
 	assertFailure(t, c.newClientCommand(nil, "cp", mountedPath+"/privileged", localPath+"/hard"), "must not get the set-ID mode")
 
-	// A concurrent copy is no reason to fail.
-	command, input := c.startBlockedCopy(mountedPath+"/pipe", localPath+"/concurrent")
-	writeFile(t, localPath+"/concurrent", []byte("earlier"))
-	require.NoError(t, input.Close())
-	require.NoError(t, command.Wait())
-	assertContent(t, nil, localPath+"/concurrent")
+	// A concurrent copy is no reason to fail. A file of a mount keeps its inode.
+	for directory, expected := range map[string]string{localPath: "copied", mountedPath: "copied, appended"} {
+		command, input := c.startBlockedCopy(mountedPath+"-"+filepath.Base(directory), directory+"/concurrent")
+		appender, err := os.OpenFile(directory+"/concurrent", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		require.NoError(t, err)
+		defer appender.Close()
+		require.NoError(t, errors.Join(getWriteError(appender, "earlier bytes"), getWriteError(input, "copied"), input.Close(), command.Wait()))
+		require.NoError(t, getWriteError(appender, ", appended"))
+		assertContent(t, []byte(expected), directory+"/concurrent")
+		assert.Empty(t, listTemporaryFiles(t, directory))
+	}
+}
+
+func getWriteError(output io.Writer, text string) error {
+	_, err := io.WriteString(output, text)
+	return err
 }
 
 func checkForeignFileIsCopiedAgain(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string) {

@@ -48,6 +48,7 @@ func TestCopyKeepsSpecialFilesAndDanglingLinksInCluster(t *testing.T) {
 	require.NoError(t, os.Mkdir(c.getMountPath(0, "directory"), 0o755))
 	require.NoError(t, syscall.Mkfifo(c.getMountPath(0, "directory/file"), 0o644))
 	require.NoError(t, os.Symlink("absent", c.getMountPath(0, "dangling")))
+	assertFailure(t, c.newClientCommand(nil, "cp", c.getMountPath(0, "file"), c.getMountPath(0, "dangling")), "is a symbolic link")
 	for destination, expectedMessage := range map[string]string{
 		"directory/file": "a pipe", "directory": "a pipe", "dangling": "is a symbolic link",
 	} {

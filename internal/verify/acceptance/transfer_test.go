@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestCopyTransfersFilesInBothDirections(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+func TestCopyTransfersFilesInBothDirections(t *testing.T) { runWithBothForms(t, 1, checkTransfers) }
+
+func checkTransfers(t *testing.T, c *cluster, root string) {
 	inputDirectory, outputDirectory := t.TempDir(), t.TempDir()
 	inputPath, outputPath := filepath.Join(inputDirectory, "a file"), filepath.Join(outputDirectory, "a file")
 	require.NoError(t, os.Mkdir(c.getMountPath(0, "results"), 0o755))
@@ -26,24 +26,24 @@ func TestCopyTransfersFilesInBothDirections(t *testing.T) {
 	for _, size := range []int{37*mebibyte + 5, 100, 0} {
 		content := generateBytes(size)
 		writeFile(t, inputPath, content)
-		c.runClient("cp", inputPath, "nereid:/results")
+		c.runClient("cp", inputPath, root+"/results")
 		assertContent(t, content, c.getMountPath(0, "results/a file"))
-		c.runClient("cp", "nereid:/results/a file", "nereid:/copy")
-		c.runClient("cp", "nereid:/copy", outputPath)
+		c.runClient("cp", root+"/results/a file", root+"/copy")
+		c.runClient("cp", root+"/copy", outputPath)
 		assertContent(t, content, outputPath)
-		assert.True(t, string(content) == c.runClient("cp", "nereid:/copy", "/proc/self/fd/1"), "copy to a pipe")
+		assert.True(t, string(content) == c.runClient("cp", root+"/copy", "/proc/self/fd/1"), "copy to a pipe")
 	}
 	info, err := os.Stat(outputPath)
 	require.NoError(t, err)
 	assert.EqualValues(t, 0o700, info.Mode())
 
 	for expectedMessage, arguments := range map[string][]string{
-		"/absent: no such file":            {"nereid:/absent", outputDirectory},
-		"/absent/file: no such file":       {inputPath, "nereid:/absent/file"},
-		"/new/: no such file":              {inputPath, "nereid:/new/"},
-		"/copy/file: not a directory":      {inputPath, "nereid:/copy/file"},
-		"nereid:/results is a directory":   {"nereid:/results", outputDirectory},
-		inputDirectory + " is a directory": {inputDirectory, "nereid:/"},
+		"/absent: no such file":            {root + "/absent", outputDirectory},
+		"/absent/file: no such file":       {inputPath, root + "/absent/file"},
+		"/new/: no such file":              {inputPath, root + "/new/"},
+		"/copy/file: not a directory":      {inputPath, root + "/copy/file"},
+		root + "/results is a directory":   {root + "/results", outputDirectory},
+		inputDirectory + " is a directory": {inputDirectory, root + "/"},
 	} {
 		assertFailure(t, c.newClientCommand(nil, "cp", arguments[0], arguments[1]), expectedMessage)
 	}
@@ -76,21 +76,23 @@ func TestCopyShowsProgressOnlyOnTerminal(t *testing.T) {
 	assert.Contains(t, string(output), "100%")
 }
 
-func TestWriteCreatesAndPatchesFile(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+func TestWriteCreatesAndPatchesFile(t *testing.T) { runWithBothForms(t, 1, checkCreationAndPatches) }
+
+func checkCreationAndPatches(t *testing.T, c *cluster, root string) {
 	expected := make([]byte, 30*mebibyte)
 	for _, span := range []struct{ offset, length int }{{10 * mebibyte, 20 * mebibyte}, {12345, 17 * mebibyte}, {7, 3}, {0, 0}} {
 		data := generateBytes(span.length)
 		copy(expected[span.offset:], data)
-		requireSuccess(t, c.newClientCommand(bytes.NewReader(data), "write", "/file", "--offset", strconv.Itoa(span.offset)))
+		requireSuccess(t, c.newClientCommand(bytes.NewReader(data), "write", root+"/file", "--offset", strconv.Itoa(span.offset)))
 		assertContent(t, expected, c.getMountPath(0, "file"))
 	}
-	c.runClient("write", "/empty")
+	c.runClient("write", root+"/empty")
 	assertContent(t, nil, c.getMountPath(0, "empty"))
-	assertFailure(t, c.newClientCommand(nil, "write", "/"), "is a directory")
-	assertFailure(t, c.newClientCommand(nil, "write", "/absent/file"), "no such file")
-	assertFailure(t, c.newClientCommand(strings.NewReader("x"), "write", "/file", "--offset", "4EiB"), "too large")
+	assertFailure(t, c.newClientCommand(nil, "write", root+"/"), "is a directory")
+	assertFailure(t, c.newClientCommand(nil, "write", root+"/absent/file"), "no such file")
+	assertFailure(t, c.newClientCommand(strings.NewReader("x"), "write", root+"/file", "--offset", "4EiB"), "too large")
+	c.runClient("write", "/bare") // A path outside every mount is in the cluster.
+	assertContent(t, nil, c.getMountPath(0, "bare"))
 }
 
 // startWithInput starts command, and returns when it has consumed nearly all of data.
@@ -110,14 +112,16 @@ func killCommand(t *testing.T, command *exec.Cmd) {
 }
 
 func TestKilledWriterLeavesAllOldOrAllNewBytes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+	runWithBothForms(t, 1, checkKilledWriters)
+}
+
+func checkKilledWriters(t *testing.T, c *cluster, root string) {
 	path := c.getMountPath(0, "file")
 	oldContent := generateBytes(40 * mebibyte)
 	writeFile(t, path, oldContent)
 
 	for _, arguments := range [][]string{
-		{"write", "/file"}, {"write", "/new"}, {"cp", "/proc/self/fd/0", "nereid:/file"}, {"cp", "/proc/self/fd/0", "nereid:/new"},
+		{"write", root + "/file"}, {"write", root + "/new"}, {"cp", "/proc/self/fd/0", root + "/file"}, {"cp", "/proc/self/fd/0", root + "/new"},
 	} {
 		command := c.newClientCommand(nil, arguments...)
 		startWithInput(t, command, generateBytes(30*mebibyte))
@@ -131,7 +135,7 @@ func TestKilledWriterLeavesAllOldOrAllNewBytes(t *testing.T) {
 	// listing, which is a few round trips, moves the kill later.
 	for _, listingCount := range []int{0, 1, 3, 10, 30, 100} {
 		newContent := generateBytes(len(oldContent) + mebibyte)
-		command := c.newClientCommand(nil, "write", "/file")
+		command := c.newClientCommand(nil, "write", root+"/file")
 		require.NoError(t, startWithInput(t, command, newContent).Close())
 		for range listingCount {
 			_, err := os.ReadDir(c.getMountPath(0, ""))
@@ -141,7 +145,7 @@ func TestKilledWriterLeavesAllOldOrAllNewBytes(t *testing.T) {
 		// A commit that was sent before the kill can still land, so each read is checked by itself.
 		actual := []byte(c.runClient("cp", "nereid:/file", "/proc/self/fd/1"))
 		require.True(t, bytes.Equal(actual, oldContent) || bytes.Equal(actual, newContent), "mixed content after %d listings", listingCount)
-		c.runClient("cp", "/dev/null", "nereid:/file")
+		c.runClient("cp", "/dev/null", root+"/file")
 		writeFile(t, path, oldContent)
 	}
 }
@@ -197,13 +201,15 @@ func TestSpaceReturnsAfterUnlinkTruncateAndAbandonedWrite(t *testing.T) {
 }
 
 func TestWaitReturnsWhenPathsExistAcrossNodeFailure(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+	runWithBothForms(t, 1, checkWaitAcrossNodeFailure)
+}
+
+func checkWaitAcrossNodeFailure(t *testing.T, c *cluster, root string) {
 	writeFile(t, c.getMountPath(0, "first"), nil)
-	waiter := c.newClientCommand(nil, "wait", "/first", "nereid:/stage/second")
+	waiter := c.newClientCommand(nil, "wait", "/first", root+"/stage/second")
 	waiter.Stderr = t.Output()
 	require.NoError(t, waiter.Start())
-	assertFailure(t, c.newClientCommand(nil, "wait", "/first", "/absent", "--timeout", "2s"), "--timeout 2s expired")
+	assertFailure(t, c.newClientCommand(nil, "wait", "/first", root+"/absent", "--timeout", "2s"), "--timeout 2s expired")
 
 	c.control("kill-node", "0")
 	require.NoError(t, os.Mkdir(c.getMountPath(0, "stage"), 0o755))

@@ -13,12 +13,12 @@ import (
 )
 
 // Each node fails in turn, so one of them leads the watched directory. A paused node closes no connection.
-func TestWaitOutlastsPauseOfEveryNode(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 2)
+func TestWaitOutlastsPauseOfEveryNode(t *testing.T) { runWithBothForms(t, 2, checkWaitAcrossPauses) }
+
+func checkWaitAcrossPauses(t *testing.T, c *cluster, root string) {
 	waiters := make([]*exec.Cmd, 3)
 	for index := range waiters {
-		waiters[index] = c.newClientCommand(nil, "wait", fmt.Sprint("/output", index))
+		waiters[index] = c.newClientCommand(nil, "wait", fmt.Sprint(root, "/output", index))
 		waiters[index].Stderr = t.Output()
 		require.NoError(t, waiters[index].Start())
 	}
