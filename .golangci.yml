@@ -289,7 +289,7 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv, desc: the mount only translates requests for package fs }
         mount-level-1:
-          files: ["**/internal/fs/mount/fusedev/**", "**/internal/fs/mount/caller/**", "**/internal/fs/mount/readgate/**", "**/internal/fs/mount/pagereads/**", "**/internal/fs/mount/entrygrant/**", "!$test"]
+          files: ["**/internal/fs/mount/fusedev/**", "**/internal/fs/mount/caller/**", "**/internal/fs/mount/readgate/**", "**/internal/fs/mount/pageguard/**", "**/internal/fs/mount/pagereads/**", "**/internal/fs/mount/entrygrant/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount/transfer, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount/mapping, desc: it is at a higher level }

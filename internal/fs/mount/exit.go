@@ -42,6 +42,9 @@ func (s *server) listConnections() []*fusedev.Connection {
 func (s *server) endService() {
 	s.endOnce.Do(func() {
 		s.gate.StopAdmissions()
+		ctx, cancel := s.withRequestTimeout(s.ctx, 0)
+		defer cancel()
+		s.transfers.FinishLongWrites(ctx)
 		s.mappings.CommitLastStores()
 		for _, connection := range s.listConnections() {
 			connection.RefuseRequests()

@@ -20,8 +20,10 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
-	"munmap_leaves_remote_mapping_stale": "T57",
-	"stopped_mount_stale_mapping":        "K15",
+	"munmap_leaves_remote_mapping_stale":                "T57",
+	"stopped_mount_stale_mapping DIRTY_PAGE_COUNT=8192": "K15",
+	"killed_mount_shortens_committed_write":             "K13",
+	"closed_gate_kill_gives_eperm":                      "T232",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
@@ -32,6 +34,7 @@ var fixedBugIDs = map[string]string{
 	"many_dirty_files_stay_stale":                     "T138",
 	"large_mappings_stay_stale":                       "T138",
 	"large_mappings_stay_stale TRIGGER=processes":     "T138",
+	"stopped_mount_stale_mapping":                     "K15",
 	"stopped_mount_stale_splice":                      "K15",
 	"chmod_and_seek_stall_appends":                    "G10",
 	"rewritten_rows_overrun_reserve":                  "K32",

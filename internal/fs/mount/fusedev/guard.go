@@ -34,7 +34,8 @@ const (
 	// resendInterval separates the resends, because a thread of a killed process can still take a request.
 	resendInterval = 5 * time.Millisecond
 	// refuserCount is the number of threads that fail the requests of one connection.
-	refuserCount = 4
+	refuserCount   = 4
+	guardNiceValue = -20
 )
 
 // GuardTasks is the work of a guard. Each function gets the devices and the shared files of StartGuard, and may be nil.
@@ -122,6 +123,8 @@ func RunGuardIfRequested(tasks GuardTasks) {
 	signal.Notify(ended, unix.SIGUSR1)
 	// The parent cannot set this, because the start of a program with file capabilities clears it.
 	_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGUSR1), 0, 0, 0) // Only a wrong signal fails.
+	// The writers of other mounts wait only briefly for the guard. Its process group has just its own threads.
+	_ = unix.Setpriority(unix.PRIO_PGRP, 0, guardNiceValue) // It needs CAP_SYS_NICE, and affects only the delay on a busy machine.
 	g.startTask(tasks.WatchMount)
 	_, _ = os.Stdout.Write([]byte{0})
 	go func() {

@@ -9,7 +9,7 @@ import (
 const (
 	// maxFinalThreadCount bounds each kind of invalidation at the end of a mount, where none waits for long.
 	maxFinalThreadCount = 64
-	// disabledSize exceeds the size of every file, and leaves room for the length of a call.
+	// disabledSize exceeds the size of every file, is a multiple of the page length, and leaves room for the length of a call.
 	disabledSize = 1<<62 + 1<<20
 )
 

@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxPartCount is the number of parts of a split interval.
-	maxPartCount = 16
+	maxPartCount = 64
 	// minInitialPartLength bounds the parts that a file has from the start, so that several processors unmap a large one.
 	minInitialPartLength = 16 << 20
 	// sleepCheckInterval separates the checks of whether an invalidation sleeps.
@@ -68,9 +68,11 @@ func (d *dropper) startParts(dropped record, offset, endOffset, minPartLength in
 
 // invalidateInterval must end its goroutine.
 func (d *dropper) invalidateInterval(dropped record, offset, endOffset int64) {
-	runtime.LockOSThread()
-	threadID, startTime, ended := unix.Gettid(), time.Now(), make(chan struct{})
+	startTime, ended := time.Now(), make(chan struct{})
 	if endOffset-offset > pageLength {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadID := unix.Gettid()
 		d.running.Go(func() {
 			if waitUntilSleeping(threadID, ended) {
 				d.startParts(dropped, offset, endOffset, pageLength, ended)
@@ -80,8 +82,8 @@ func (d *dropper) invalidateInterval(dropped record, offset, endOffset int64) {
 	d.devices[dropped.role.getDeviceIndex()].InvalidatePages(dropped.nodeID, offset, endOffset-offset)
 	close(ended)
 	// The runtime ends only a locked thread, and would otherwise keep thousands after the mount has resumed.
-	if time.Since(startTime) < heartbeatTimeout {
-		runtime.UnlockOSThread()
+	if time.Since(startTime) > heartbeatTimeout {
+		runtime.LockOSThread()
 	}
 }
 

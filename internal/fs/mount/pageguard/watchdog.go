@@ -2,17 +2,16 @@ package pageguard
 
 import (
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 const (
-	// maxBlockedPageCount bounds the threads that wait for one page each. Two such guards fit in the smallest default of kernel.pid_max.
-	maxBlockedPageCount = 8192
-	// maxBlockedIntervalCount bounds the threads whose intervals have been split.
-	maxBlockedIntervalCount = 4096
+	// These bound the threads that wait for one page each, and those whose intervals have been split. Each bound
+	// applies once to the writable files, and once to the others. All of them take a fifth of the smallest default of kernel.pid_max.
+	maxBlockedPageCount     = 2048
+	maxBlockedIntervalCount = 1024
 
 	// The writers wait for a long drop only if it cannot start early, so these estimate the drop of the files without stores.
 	fileDropDuration     = 2 * time.Millisecond
@@ -22,9 +21,10 @@ const (
 
 // RunWatchdog runs in the guard. Whenever the heartbeat of files, the result of Table.GetFiles, is overdue, it drops the expired pages.
 func RunWatchdog(devices []fusedev.Device, files []*os.File) {
-	debug.SetMaxThreads(2 * (maxBlockedPageCount + maxBlockedIntervalCount))
 	table, heartbeatTimer := files[0], files[1]
-	drops, dropped := newDropper(devices, maxBlockedPageCount, maxBlockedIntervalCount), map[record]bool{}
+	// Dirty pages that exhaust their threads must not keep the other files cached.
+	writableDrops, otherDrops := newDropper(devices, maxBlockedPageCount, maxBlockedIntervalCount), newDropper(devices, maxBlockedPageCount, maxBlockedIntervalCount)
+	var dropped map[record]bool
 	var expirationCount [8]byte
 	for {
 		if _, err := heartbeatTimer.Read(expirationCount[:]); err != nil {
@@ -33,11 +33,28 @@ func RunWatchdog(devices []fusedev.Device, files []*os.File) {
 		// A page read needs a renewal, which changes the record.
 		formerlyDropped := dropped
 		dropped = map[record]bool{}
+		var writable, others []record
 		for _, expired := range selectExpiredRecords(readRecords(table), readBootTime()) {
-			if dropped[expired] = true; !formerlyDropped[expired] {
-				drops.startDrop(expired)
+			switch dropped[expired] = true; {
+			case formerlyDropped[expired]:
+			case expired.isWritable:
+				writable = append(writable, expired)
+			default:
+				others = append(others, expired)
 			}
 		}
+		go writableDrops.expireInodes(writable)
+		go otherDrops.expireInodes(others)
+	}
+}
+
+func (d *dropper) expireInodes(records []record) {
+	for _, expired := range records {
+		// The file can grow, and a fault beyond the cached size would give SIGBUS without a request.
+		if expired.role == MappingInode {
+			d.devices[expired.role.getDeviceIndex()].RaiseSize(expired.nodeID, disabledSize)
+		}
+		d.startDrop(expired)
 	}
 }
 

@@ -33,6 +33,7 @@ type Service struct {
 	config     Config
 	inspector  *caller.Inspector
 	splitCalls splitCallTable
+	longWrites longWriteTable
 	// heldWriteBytes is the data that the WRITE requests in progress keep in memory.
 	heldWriteBytes                         atomic.Int64
 	splitRequestCount, refusedRequestCount atomic.Uint64

@@ -103,6 +103,7 @@ func (s *Service) CountSplitCalls() int { return len(s.splitCalls.list()) }
 // RunSweeps closes abandoned calls until ctx ends. A timeout cannot identify them: a frozen caller continues its call after any delay.
 func (s *Service) RunSweeps(ctx context.Context) {
 	for clock.Sleep(ctx, sweepInterval) {
+		s.longWrites.removeReturnedCalls(s.inspector)
 		for threadID, split := range s.splitCalls.list() {
 			if isInProgress, err := s.inspector.IsInProgress(&split.call); isInProgress || err != nil {
 				continue

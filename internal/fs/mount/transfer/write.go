@@ -84,6 +84,9 @@ func (w *Write) checkCall() error {
 	if err := s.checkRingOffset(w.file, request, call); err != nil {
 		return err
 	}
+	if call.Source == caller.SourceSystemCall && call.Length > int64(request.Length) {
+		return s.longWrites.addCall(request.ThreadID, call)
+	}
 	if isWholeAppend := call.Source.IsAsynchronous() && call.IsIntentKnown && call.IsAppend; isWholeAppend {
 		return nil
 	}

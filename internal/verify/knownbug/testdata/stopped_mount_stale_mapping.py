@@ -1,21 +1,38 @@
-"""A mapping on a mount whose process is stopped shows old bytes after another mount's write has returned. With --control, it is not stopped."""
+"""A mapping on a mount whose process is stopped shows old bytes after another mount's write has returned. With --control, it is not stopped.
+
+DIRTY_PAGE_COUNT pages have stores.
+"""
 import mmap
 import os
 import signal
+import time
 
-from cluster_harness import PAGE_SIZE, Cluster, run_check
+from cluster_harness import PAGE_SIZE, Cluster, run_check, start_child, wait_for_exit
+
+DIRTY_PAGE_COUNT = int(os.environ.get("DIRTY_PAGE_COUNT", 0))
+LENGTH = (DIRTY_PAGE_COUNT + 1) * PAGE_SIZE
+OFFSET = LENGTH * 3 // 4 + 1
+
+
+def resume_later(process_id: int) -> None:
+    time.sleep(10)
+    os.kill(process_id, signal.SIGCONT)
 
 
 def check_mapping(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
-    (cluster.mounts[0] / "file").write_bytes(b"a" * PAGE_SIZE)
-    memory = mmap.mmap(os.open(cluster.mounts[1] / "file", os.O_RDONLY), PAGE_SIZE, prot=mmap.PROT_READ)
-    assert memory[:1] == b"a"
     process_id = cluster.get_process_id("mount-1")
+    resumer_id = start_child(resume_later, process_id)  # The load waits for the mount.
+    (cluster.mounts[0] / "file").write_bytes(b"a" * LENGTH)
+    descriptor = os.open(cluster.mounts[1] / "file", os.O_RDWR if DIRTY_PAGE_COUNT else os.O_RDONLY)
+    memory = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ | (mmap.PROT_WRITE if DIRTY_PAGE_COUNT else 0))
+    assert memory[OFFSET:OFFSET + 1] == b"a"
+    for offset in range(0, DIRTY_PAGE_COUNT * PAGE_SIZE, PAGE_SIZE):
+        memory[offset] = ord("s")
     if not is_control:
         os.kill(process_id, signal.SIGSTOP)
-    os.pwrite(os.open(cluster.mounts[0] / "file", os.O_WRONLY), b"b", 0)
-    actual = memory[:1]
-    os.kill(process_id, signal.SIGCONT)
+    os.pwrite(os.open(cluster.mounts[0] / "file", os.O_WRONLY), b"b", OFFSET)
+    actual = memory[OFFSET:OFFSET + 1]
+    wait_for_exit(resumer_id, 30)
     return actual != b"b", f"after the write of b'b', the mapping shows {actual!r}"
 
 
