@@ -10,4 +10,4 @@ A splice can still end in zeros: `filemap_splice_read` takes a page and then rea
 
 While another mount truncates a growing file, `sendfile` can also have zeros in its middle, from a former end of the file to the end of that page. The script `truncation_zeroes_splice` showed that 8 times in 1,832 truncations on a loaded machine. Its cause is not established, and no fix was tried.
 
-**K15.** No fix is possible. `filemap_fault`, `filemap_map_pages` and `filemap_splice_read` use a cached page without calling the filesystem, a page has no timeout, and only the mount process can send an invalidation. Writers would have to wait for a dead mount forever, or no file could be mapped or executed.
+**K15.** This claim was later [refuted](k15-inactive-mount-keeps-pages.md): no fix is possible. `filemap_fault`, `filemap_map_pages` and `filemap_splice_read` use a cached page without calling the filesystem, a page has no timeout, and only the mount process can send an invalidation. Writers would have to wait for a dead mount forever, or no file could be mapped or executed.

@@ -10,7 +10,7 @@ import time
 from cluster_harness import PAGE_SIZE, Cluster, run_check, start_child, wait_for_exit
 
 DIRTY_PAGE_COUNT = int(os.environ.get("DIRTY_PAGE_COUNT", 0))
-LENGTH = (DIRTY_PAGE_COUNT + 1) * PAGE_SIZE
+LENGTH = (2 * DIRTY_PAGE_COUNT + 1) * PAGE_SIZE
 OFFSET = LENGTH * 3 // 4 + 1
 
 
@@ -25,8 +25,8 @@ def check_mapping(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
     (cluster.mounts[0] / "file").write_bytes(b"a" * LENGTH)
     descriptor = os.open(cluster.mounts[1] / "file", os.O_RDWR if DIRTY_PAGE_COUNT else os.O_RDONLY)
     memory = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ | (mmap.PROT_WRITE if DIRTY_PAGE_COUNT else 0))
-    assert memory[OFFSET:OFFSET + 1] == b"a"
-    for offset in range(0, DIRTY_PAGE_COUNT * PAGE_SIZE, PAGE_SIZE):
+    assert memory[:] == b"a" * LENGTH
+    for offset in range(PAGE_SIZE, LENGTH, 2 * PAGE_SIZE):
         memory[offset] = ord("s")
     if not is_control:
         os.kill(process_id, signal.SIGSTOP)
