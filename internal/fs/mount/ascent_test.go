@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -145,5 +146,33 @@ func TestIndirectPathsNeverReachFormerParent(t *testing.T) {
 		require.NoError(t, unix.Symlinkat("..", moved, "link"))
 		require.ErrorIs(t, unix.Renameat(moved, "child", moved, "link/child"), unix.ESTALE)
 		require.NoError(t, unix.Renameat(moved, "child", moved, "renamed"))
+	})
+}
+
+func TestNoKindOfCallReachesFormerParent(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+		require.NoError(t, err)
+		for name, call := range map[string]func() error{
+			"rename through a link":       func() error { return unix.Rename("file", "link/file") },
+			"rename through a later step": func() error { return unix.Rename("file", "child/link/sibling/file") },
+			"chmod through a later step":  func() error { return unix.Chmod("child/link", 0o700) },
+			"bind":                        func() error { return unix.Bind(socket, &unix.SockaddrUnix{Name: "../sibling/file"}) },
+			"statfs":                      func() error { return unix.Statfs("../sibling", new(unix.Statfs_t)) },
+			"inotify_add_watch":           func() error { return getError(unix.InotifyAddWatch(watcher, "../sibling", unix.IN_CREATE)) },
+			"futimesat":                   func() error { return unix.Futimesat(unix.AT_FDCWD, "../sibling", nil) },
+		} {
+			_, moved := openMovedDirectory(t, mounts, name)
+			movedPath := mounts[1] + "/" + name + "-job"
+			writeFile(t, movedPath+"/file", nil)
+			require.NoError(t, errors.Join(os.Mkdir(movedPath+"/child/inner", 0o755), os.Symlink("../sibling", movedPath+"/link"),
+				os.Symlink("inner/../../..", movedPath+"/child/link"), unix.Fchdir(moved)))
+			assert.ErrorIs(t, call(), unix.ESTALE, name)
+			assert.NoFileExists(t, mounts[1]+"/"+name+"/sibling/file")
+			assert.NoError(t, unix.Rename("child", "renamed"), name)
+		}
+		require.NoError(t, unix.Chdir("/"))
 	})
 }

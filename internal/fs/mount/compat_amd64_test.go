@@ -95,3 +95,23 @@ func TestDeadlockOf32BitProgramsIsDetected(t *testing.T) {
 		require.ElementsMatch(t, []string{unix.EDEADLK.Error(), "<nil>"}, []string{<-results, <-results})
 	})
 }
+
+func Test32BitProgramNeverReachesFormerParent(t *testing.T) {
+	requireGoToolchain(t)
+	runOnMounts(t, func(mounts mountPair) {
+		programPath := build32BitProgram(t, "ascend32")
+		_, moved := openMovedDirectory(t, mounts, "parent")
+		descriptor, err := unix.FcntlInt(uintptr(moved), unix.F_DUPFD_CLOEXEC, 0)
+		require.NoError(t, err)
+		directory := os.NewFile(uintptr(descriptor), "moved")
+		defer directory.Close()
+		for _, step := range [][2]string{{"../sibling", unix.ESTALE.Error()}, {"child", "<nil>"}} {
+			command := exec.Command(programPath, step[0])
+			command.ExtraFiles = []*os.File{directory}
+			output, err := command.Output()
+			require.NoError(t, err)
+			require.Equal(t, step[1], string(output))
+		}
+		require.DirExists(t, mounts[1]+"/parent/sibling")
+	})
+}

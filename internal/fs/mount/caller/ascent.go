@@ -17,33 +17,52 @@ const (
 	AscentRevealed Ascent = iota
 	// AscentHidden means that the path may end in "..", in a call that checks no permission of its last component.
 	AscentHidden
-	// AscentUnknown means that the call is not inspectable.
+	// AscentUnknown means that the call is not inspectable, or that neither of the above is certain.
 	AscentUnknown
 )
 
 // uncheckedTargetCalls may check no permission of their last component. Their path is one of the first two arguments.
 var uncheckedTargetCalls = slices.Concat(legacyUncheckedTargetCalls, []int64{
-	unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR,
+	unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR,
 	unix.SYS_LLISTXATTR, unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR,
-	unix.SYS_NAME_TO_HANDLE_AT, unix.SYS_OPEN_TREE,
 })
 
-// FindAscent describes the call of a thread. hasParentLink reports that it may have followed a symbolic link for which EndsInParent holds.
-func (i *Inspector) FindAscent(threadID uint32, hasParentLink bool) Ascent {
+// revealingCalls take no path, or MayBeAscending recognizes them.
+var revealingCalls = slices.Concat(permissionOnlyCalls, []int64{
+	systemCallStat, systemCallLstat, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_EXECVE,
+	unix.SYS_FSTAT, unix.SYS_FCHDIR, unix.SYS_GETDENTS64, unix.SYS_LSEEK, unix.SYS_IOCTL, unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_FGETXATTR,
+})
+
+// FollowedLinks describes the symbolic links that a call may have followed.
+type FollowedLinks struct {
+	// LastEndsInParent reports that EndsInParent holds for the link that the thread has read since its last lookup.
+	LastEndsInParent bool
+	// MayHaveParent is false if HasParent holds for none of them.
+	MayHaveParent bool
+}
+
+// FindAscent describes the call of a thread.
+func (i *Inspector) FindAscent(threadID uint32, links FollowedLinks) Ascent {
 	call, err := i.readSystemCall(threadID)
-	if err != nil || call.isWorker {
+	if err != nil || call.isCompat || call.isNumberUncertain || !slices.Contains(revealingCalls, call.number) {
 		return AscentUnknown
 	}
-	if paths := i.GetChangedPaths(threadID); len(paths) == 2 && hasParentLink {
-		return AscentHidden // MayBeAscending reads only the paths of a rename.
-	}
+	// MayBeAscending reads only the paths of a rename.
+	isRename := len(i.GetChangedPaths(threadID)) == 2
 	flags, isOpening := i.GetOpenFlags(threadID)
-	if (isOpening && flags&unix.O_PATH != 0 || slices.Contains(uncheckedTargetCalls, call.number)) &&
-		(hasParentLink || EndsInParent(readPath(threadID, call.arguments[0])) || EndsInParent(readPath(threadID, call.arguments[1]))) {
+	switch {
+	case !isRename && (!isOpening || flags&unix.O_PATH == 0) && !slices.Contains(uncheckedTargetCalls, call.number):
+		return AscentRevealed
+	case links.LastEndsInParent, !isRename && (EndsInParent(readPath(threadID, call.arguments[0])) || EndsInParent(readPath(threadID, call.arguments[1]))):
 		return AscentHidden
+	case links.MayHaveParent:
+		return AscentUnknown
 	}
 	return AscentRevealed
 }
+
+// HasParent reports whether a path has the component "..".
+func HasParent(name string) bool { return slices.Contains(strings.Split(name, "/"), "..") }
 
 // EndsInParent reports whether the last step of a path is "..", and does not undo an earlier step of a relative path.
 func EndsInParent(name string) bool {

@@ -95,7 +95,7 @@ func (i *Inspector) MayBeAscending(threadID uint32) bool {
 	}
 	// A rename resolves two directories in succession, without a lookup between them.
 	if paths := i.GetChangedPaths(threadID); len(paths) == 2 {
-		return slices.Contains(strings.Split(strings.Join(paths, "/"), "/"), "..")
+		return slices.ContainsFunc(paths, HasParent)
 	}
 	_, path := readStatArguments(threadID, call)
 	return path != "" || call.number == unix.SYS_EXECVE || slices.Contains(permissionOnlyCalls, call.number)

@@ -5,7 +5,8 @@ package dentry
 // The mount sees a GETATTR of the moved directory and then one of its former parent,
 // and fails the latter with ESTALE. The kernel repeats a call once after that error,
 // so if the two requests came from separate calls, the program never sees it.
-// Some calls send no request after a last "..". They fail at the moved directory, or see placeholder.go.
+// Some calls send no request after a last "..". They fail at the moved directory.
+// Any call that is not known to be of one of those kinds gets a placeholder (placeholder.go).
 
 import (
 	"fmt"
@@ -15,8 +16,13 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
+const parentLinkSlotCount = 4096
+
 // RecordLink notes that threadID has read target from a symbolic link.
 func (r *Resolver) RecordLink(threadID uint32, target string) {
+	if caller.HasParent(target) {
+		r.parentLinkReaders[threadID%parentLinkSlotCount].Store(true)
+	}
 	slot := &r.lastLookups[threadID%lookupSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
@@ -42,7 +48,8 @@ func (r *Resolver) recordAncestry(threadID uint32, directory, parent *Node, attr
 	if directory.move.Load() != nil || r.Nodes.findParent(directory) != parent || r.IsOwnThread(threadID) {
 		return nil
 	}
-	switch r.Inspector.FindAscent(threadID, r.lastLookups.takeParentLink(threadID)) {
+	links := caller.FollowedLinks{LastEndsInParent: r.lastLookups.takeParentLink(threadID), MayHaveParent: r.parentLinkReaders[threadID%parentLinkSlotCount].Load()}
+	switch r.Inspector.FindAscent(threadID, links) {
 	case caller.AscentHidden:
 		return fmt.Errorf("directory %#x has moved to another parent: %w", directory.Inode, syscall.ESTALE)
 	case caller.AscentUnknown:
