@@ -152,6 +152,11 @@ func (r accessRecord) inheritPermissions(directory accessRecord, umask uint32) a
 	return r
 }
 
+// CheckSearch returns EACCES unless the caller may look up names in the directory with attributes.
+func (c Credentials) CheckSearch(attributes *Attributes) error {
+	return c.checkPermission(attributes.getAccess(), MayExecute)
+}
+
 // IsLimitedByACL reports whether the mode of attributes, without its ACL, would give the caller a permission that it lacks.
 func (c Credentials) IsLimitedByACL(attributes *Attributes) bool {
 	if attributes.ACLs.Access == "" || c.UserID == attributes.UserID {

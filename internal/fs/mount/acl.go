@@ -71,6 +71,26 @@ func (s *server) checkUnenforcedACL(header *fuse.InHeader, attributes *fs.Attrib
 	return err
 }
 
+// mayCacheMask reports whether the kernel may take the mask of an ACL for the group bits of target. It
+// checks its cached mode, which can come from a later reply than the one that checkUnenforcedACL has passed.
+func (s *server) mayCacheMask(target *node) bool {
+	return !s.enforcesACLs && target.permissions.hasReportedACL.Load()
+}
+
+// repeatSearchCheck precedes the LOOKUP with header in directory. Each open and each change repeats its own check.
+func (s *server) repeatSearchCheck(ctx context.Context, header *fuse.InHeader, directory *node) error {
+	if !s.mayCacheMask(directory) || s.isOwnThread(header) {
+		return nil
+	}
+	attributes, err := s.fileSystem.RefreshPermissions(ctx, &fs.Attributes{Inode: directory.Inode})
+	if errors.Is(err, syscall.ESTALE) {
+		return syscall.ENOENT // The directory has been reclaimed.
+	} else if err != nil {
+		return err
+	}
+	return getUncheckedCredentials(header).CheckSearch(attributes)
+}
+
 // changeACL serves a SETXATTR of an ACL, or its REMOVEXATTR if value is empty.
 func (s *server) changeACL(ctx context.Context, header *fuse.InHeader, target *node, name string, value []byte) error {
 	if !s.enforcesACLs {

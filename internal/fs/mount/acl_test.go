@@ -76,6 +76,16 @@ type aclFixture struct {
 	inode                              uint64
 	beforeACL, beforeOpen, beforeMkdir atomic.Pointer[func()]
 	aclRequestCount                    atomic.Int64
+	// beforeAttributesReply runs for a GETATTR of otherUserID, except of the root.
+	beforeAttributesReply atomic.Pointer[func()]
+}
+
+func (f *aclFixture) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	status := f.RawFileSystem.GetAttr(cancel, input, out)
+	if input.Uid == otherUserID && input.NodeId != fuse.FUSE_ROOT_ID {
+		runHookOnce(&f.beforeAttributesReply)
+	}
+	return status
 }
 
 func (f *aclFixture) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
@@ -197,4 +207,23 @@ func TestMountThatPrecedesACLsPermitsNoMoreThanThey(t *testing.T) {
 		assert.ErrorIs(t, f.checkAccess(name, otherUserID, 0, testGroupID), unix.EACCES)
 		assert.NoError(t, f.checkAccess(name, otherUserID))
 	}
+}
+
+// The kernel checks the mode of the latest reply, which is the owner's.
+func TestMountThatPrecedesACLsDoesNotGiveANewMaskToTheGroup(t *testing.T) {
+	f := newACLFixture(t, false)
+	require.NoError(t, f.remote.EnableACLs(t.Context(), fs.Credentials{}))
+	require.NoError(t, errors.Join(unix.Mkdirat(f.root, "private", 0o700), unix.Fchownat(f.root, "private", 0, testGroupID, 0), unix.Mkdirat(f.root, "private/child", 0o755)))
+	var status unix.Stat_t
+	for range 40 { // These lookups get the entry of the child a timeout.
+		require.NoError(t, unix.Fstatat(f.root, "private/child", &status, 0))
+	}
+	require.NoError(t, unix.Fstatat(f.root, "private", &status, 0))
+	f.beforeAttributesReply.Store(new(func() {
+		f.setRemoteACL(status.Ino, acl.AccessName, encodeUserACL(7))
+		assert.NoError(t, unix.Fstatat(f.root, "private", &status, 0))
+	}))
+	assert.ErrorIs(t, f.checkAccess("private/child", otherUserID, testGroupID), unix.EACCES)
+	assert.Nil(t, f.beforeAttributesReply.Load())
+	assert.NoError(t, f.checkAccess("private/child", otherUserID))
 }

@@ -18,6 +18,9 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		return fuse.OK
 	}
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
+		if err := s.repeatSearchCheck(ctx, header, parent); err != nil {
+			return err
+		}
 		entry, err := s.resolver.LookUp(ctx, header.Pid, parent.Node, name)
 		switch {
 		case errors.Is(err, dentry.ErrKeepEntry):
@@ -36,7 +39,12 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 			s.nodes.Forget(found.ID, 1)
 			return err
 		}
-		out.SetEntryTimeout(s.resolver.GrantEntry(header.Pid, parent.getLocation(name), found.Node))
+		if !s.mayCacheMask(parent) {
+			// A reply with the mask that follows this second check waits for the grant.
+			if timeout := s.resolver.GrantEntry(header.Pid, parent.getLocation(name), found.Node); !s.mayCacheMask(parent) {
+				out.SetEntryTimeout(timeout)
+			}
+		}
 		return nil
 	})
 }

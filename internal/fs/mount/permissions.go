@@ -111,6 +111,12 @@ func (s *server) preparePermissionCheck(ctx context.Context, header *fuse.InHead
 
 // syncPermissions returns once the kernel caches the permissions that were last recorded for target, or later ones.
 func (s *server) syncPermissions(ctx context.Context, header *fuse.InHeader, target *node) error {
+	// A granted entry would bypass repeatSearchCheck.
+	if s.mayCacheMask(target) {
+		if err := s.resolver.WaitForGrants(ctx, target.Node); err != nil {
+			return err
+		}
+	}
 	reported := target.permissions.last.Load()
 	if reported.isCached.Load() || s.isOwnThread(header) {
 		return nil

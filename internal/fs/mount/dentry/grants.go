@@ -122,6 +122,16 @@ func (e *environment) waitForGrant(ctx context.Context, entry entrygrant.Entry) 
 	return nil
 }
 
+// WaitForGrants returns once the earlier grants of the entries of directory have ended.
+func (r *Resolver) WaitForGrants(ctx context.Context, directory *Node) error {
+	for _, entry := range r.Nodes.grants.AppendGrants(nil, directory.ID) {
+		if err := r.waitForGrant(ctx, entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // prepareMove precedes each reply that can move the kernel's entry from name. moved is the node that the table has or had there, or nil.
 func (e *environment) prepareMove(ctx context.Context, name nodeName, moved *Node) error {
 	e.Nodes.stopGrants(moved)
