@@ -54,10 +54,14 @@ func (s *Server) OpenHandle(ctx context.Context, request OpenRequest) (*Handle, 
 		file.dropUncopiedPages()
 	}
 	if needsRefresh {
-		if err := file.Refresh(ctx, request.Version); err != nil {
-			handle.Release(ctx)
-			return nil, err
-		}
+		err = file.Refresh(ctx, request.Version)
+	}
+	if err == nil {
+		err = file.admitSmallFileOpen(ctx, request)
+	}
+	if err != nil {
+		handle.Release(ctx)
+		return nil, err
 	}
 	return handle, nil
 }

@@ -1,13 +1,15 @@
 package mapping
 
 // A fault beyond the kernel's size gives SIGBUS without a request, so that size must cover the file. It starts as the
-// file's size, rounded up to a page, and becomes unboundedSize when the file outgrows it, so later growth costs nothing.
+// file's size, rounded up to a page, and becomes maxSmallFileSize and then unboundedSize when the file outgrows it, so later growth costs nothing.
 //
 // It returns to the end of the file when a page beyond that is requested or cached. Otherwise MAP_POPULATE and mlock
 // would repeat their failed read forever, and a private copy of a truncated page would stay mapped.
 
 import (
 	"context"
+	"math"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 
@@ -17,6 +19,17 @@ import (
 
 // unboundedSize ends in a page that no read can have locked, so raising the size to it never waits.
 var unboundedSize = fs.MaxFileSize + pageLength
+
+// maxSmallFileSize is the highest size at which the kernel opens a backing file for a caller without O_LARGEFILE.
+var maxSmallFileSize = pagereads.RoundDown(math.MaxInt32)
+
+// getLargeFileFlag returns the kernel's O_LARGEFILE, which is 0 in the headers of a 64-bit program.
+func getLargeFileFlag() uint32 {
+	if runtime.GOARCH == "arm64" {
+		return 0o400000
+	}
+	return 0o100000
+}
 
 // sizeState is the part of mappedFile that describes the sizes.
 type sizeState struct {
@@ -67,7 +80,8 @@ func (f *mappedFile) recordShownSize(size int64) (isCovered bool) {
 func (f *mappedFile) followSize(size int64) {
 	f.mutex.Lock()
 	if !f.hasPages {
-		f.completeSize = size
+		// No update follows, which would repair a lowering that is in progress.
+		f.completeSize, f.shownSize = size, max(f.shownSize, size)
 	}
 	f.mutex.Unlock()
 	f.coverSize(size)
@@ -85,11 +99,32 @@ func (f *mappedFile) coverSize(size int64) {
 	}
 	f.sizeMutex.Lock()
 	defer f.sizeMutex.Unlock()
-	if !isCovered() && f.server.connection.RaiseSize(f.nodeID, unboundedSize) {
+	raisedSize := unboundedSize
+	if size <= maxSmallFileSize {
+		raisedSize = maxSmallFileSize
+	}
+	if !isCovered() && f.server.connection.RaiseSize(f.nodeID, raisedSize) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.kernelSize = unboundedSize
+		f.kernelSize = raisedSize
 	}
+}
+
+// admitSmallFileOpen lowers a size that would fail the open of request, as the size after an expiry or a truncation can.
+func (f *mappedFile) admitSmallFileOpen(ctx context.Context, request OpenRequest) error {
+	if request.Flags&getLargeFileFlag() != 0 || request.Version.Length > maxSmallFileSize || f.getKernelSize() <= maxSmallFileSize {
+		return nil
+	}
+	// The writers must wait for a later raise.
+	if err := f.Refresh(ctx, request.Version); err != nil {
+		return err
+	}
+	return f.runUpdate(ctx, pagereads.Interval{}, func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.needsLowering = f.needsLowering || f.kernelSize > maxSmallFileSize
+		return f.needsLowering
+	})
 }
 
 // startLowering follows a page read beyond the end of the file.

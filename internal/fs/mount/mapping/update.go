@@ -152,16 +152,6 @@ func (f *mappedFile) setUpdating(isUpdating bool) {
 
 // updatePages returns once the size, the end of the file and the pages of changed are no older than the call.
 func (f *mappedFile) updatePages(ctx context.Context, changed pagereads.Interval) error {
-	return f.runUpdate(ctx, changed, func() bool { return true })
-}
-
-// updateToVersion returns once no cached page is older than version. The calls that wait for one update share the next.
-func (f *mappedFile) updateToVersion(ctx context.Context, version fs.ContentVersion) error {
-	return f.runUpdate(ctx, pagereads.NewSuffix(0), func() bool { return f.mayLackVersion(version) })
-}
-
-// runUpdate is updatePages, unless isNeeded returns false after the earlier updates.
-func (f *mappedFile) runUpdate(ctx context.Context, changed pagereads.Interval, isNeeded func() bool) error {
 	f.mutex.Lock()
 	set, hasPages := f.set, f.hasPages
 	f.mutex.Unlock()
@@ -172,7 +162,18 @@ func (f *mappedFile) runUpdate(ctx context.Context, changed pagereads.Interval, 
 		version, err := set.Confirm(ctx, fs.ContentVersion{}, false)
 		f.followSize(version.Length)
 		return err
-	case !f.retainIfOpen():
+	}
+	return f.runUpdate(ctx, changed, func() bool { return true })
+}
+
+// updateToVersion returns once no cached page is older than version. The calls that wait for one update share the next.
+func (f *mappedFile) updateToVersion(ctx context.Context, version fs.ContentVersion) error {
+	return f.runUpdate(ctx, pagereads.NewSuffix(0), func() bool { return f.mayLackVersion(version) })
+}
+
+// runUpdate runs the update of updatePages, unless the file is closed or isNeeded returns false after the earlier updates.
+func (f *mappedFile) runUpdate(ctx context.Context, changed pagereads.Interval, isNeeded func() bool) error {
+	if !f.retainIfOpen() {
 		return nil
 	}
 	defer f.release(ctx)
