@@ -11,7 +11,7 @@ from cluster_harness import PAGE_SIZE, Cluster, run_check, start_child, wait_for
 
 DIRTY_PAGE_COUNT = int(os.environ.get("DIRTY_PAGE_COUNT", 0))
 LENGTH = (2 * DIRTY_PAGE_COUNT + 1) * PAGE_SIZE
-OFFSET = LENGTH * 3 // 4 + 1
+OFFSET = LENGTH * 7 // 10
 
 
 def resume_later(process_id: int) -> None:
