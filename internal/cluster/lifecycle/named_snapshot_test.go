@@ -146,3 +146,38 @@ func TestSnapshotsAndShrinkingBelowSixNodesExcludeEachOther(t *testing.T) {
 		f.verifyChunkFiles(files)
 	})
 }
+
+// The survivor's catalog is from before two snapshots became ready, which the lost replicas have acknowledged.
+func TestRecoveryCreatesNoSnapshotAgain(t *testing.T) {
+	runWithConfig(t, testcluster.Config{RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		f.createSupersededSnapshot()
+		time.Sleep(time.Second)
+		// The coordinator polls, so it has no time to see this version.
+		_, _, err := namedsnapshot.NewCatalog(f.NewClient()).Update(t.Context(), func(catalog *wire.SnapshotCatalog, version int64) error {
+			catalog.Schedule = &wire.SnapshotSchedule{HourlyCount: 1}
+			_, err := namedsnapshot.AddRequest(catalog, version, "monday", wire.NamedSnapshot_MANUAL)
+			return err
+		})
+		require.NoError(t, err)
+		survivorIndex := f.WaitForLeader(wire.SnapshotCatalogGroup)
+		lostIndexes := []int{(survivorIndex + 1) % 3, (survivorIndex + 2) % 3}
+		f.CrashNode(lostIndexes...)
+		require.NotEmpty(t, f.recoverInSteps(lostIndexes...))
+
+		time.Sleep(10 * time.Second)
+		catalog := namedsnapshot.NewCatalog(f.NewClient())
+		monday, err := catalog.Get(t.Context(), "monday")
+		require.NoError(t, err)
+		require.Equal(t, wire.NamedSnapshot_FAILED, monday.State)
+		_, err = catalog.Get(t.Context(), "hourly-2000-01-01T00")
+		require.ErrorIs(t, err, namedsnapshot.ErrNotFound)
+
+		_, err = catalog.Create(t.Context(), "monday")
+		require.NoError(t, err)
+		f.GetClock(survivorIndex).StepWall(time.Hour)
+		f.WaitUntil("the schedule continues with the next period", func() bool {
+			snapshot, _ := catalog.Get(t.Context(), "hourly-2000-01-01T01")
+			return snapshot.IsReadable()
+		})
+	})
+}

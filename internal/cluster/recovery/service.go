@@ -143,7 +143,7 @@ func buildRecoveryCommands(descriptor *wire.RangeDescriptor, mayLackRows bool) (
 		commands = append(commands, &wire.Command{Group: descriptor.FirstGroup, Body: &wire.Command_NamedSnapshot{NamedSnapshot: recovery}})
 	}
 	// If the snapshot catalog is lost, an empty one makes the ranges drop the snapshots that have no name any more.
-	createCatalog := kvclient.Update(wire.SnapshotCatalogGroup, wire.SnapshotCatalogKey())
+	createCatalog := kvclient.Update(wire.SnapshotCatalogGroup, wire.SnapshotCatalogKey(), kvclient.SetField(wire.SnapshotCatalogFieldIsRecovered, 1))
 	for _, operation := range append(fs.BuildRecoveryOperations(int64(descriptor.GetRecoveryNumber()), mayLackRows), createCatalog) {
 		if descriptor.ContainsGroup(operation.Group) {
 			commit := &wire.CommitCommand{Operations: []*wire.Operation{operation}}

@@ -30,8 +30,8 @@ func (s *Store) ReadLedCatalog() (*wire.SnapshotCatalog, error) {
 	if value == nil {
 		return nil, reader.Err()
 	}
-	catalog := &wire.SnapshotCatalog{}
-	return catalog, errors.Join(reader.Err(), catalog.UnmarshalVT(value.Data))
+	catalog, err := wire.DecodeSnapshotCatalog(value)
+	return catalog, errors.Join(reader.Err(), err)
 }
 
 func (s *Store) listLedMetadataRanges() (ranges []*rangeServer) {

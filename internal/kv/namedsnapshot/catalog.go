@@ -29,10 +29,9 @@ func NewCatalog(client *kvclient.Client) *Catalog { return &Catalog{kv: client} 
 
 // ReadVersion returns the content of the catalog and its version, which is 0 before the first change.
 func (c *Catalog) ReadVersion(ctx context.Context) (catalog *wire.SnapshotCatalog, version int64, err error) {
-	catalog = &wire.SnapshotCatalog{}
 	value, err := c.kv.Get(ctx, wire.SnapshotCatalogGroup, wire.SnapshotCatalogKey())
 	if err == nil {
-		err = catalog.UnmarshalVT(value.GetData())
+		catalog, err = wire.DecodeSnapshotCatalog(value)
 	}
 	if err != nil {
 		return nil, 0, fmt.Errorf("read the snapshot catalog: %w", err)

@@ -11,6 +11,26 @@ const SnapshotCatalogGroup uint64 = 8
 // SnapshotCatalogKey returns the only key of SnapshotCatalogGroup. Its Value.Timestamp is the version of the catalog.
 func SnapshotCatalogKey() []byte { return []byte{'c'} }
 
+// SnapshotCatalogFieldIsRecovered is a field of that key. A recovery of its range sets it to 1, and the next change of the catalog clears it.
+const SnapshotCatalogFieldIsRecovered = 0
+
+// DecodeSnapshotCatalog accepts a nil value. It fails the creations from before a recovery: lost replicas may
+// have acknowledged them, and another attempt would give their names the contents of a later time.
+func DecodeSnapshotCatalog(value *Value) (*SnapshotCatalog, error) {
+	catalog := &SnapshotCatalog{}
+	if err := catalog.UnmarshalVT(value.GetData()); err != nil || value.GetField(SnapshotCatalogFieldIsRecovered) == 0 {
+		return catalog, err
+	}
+	catalog.IsRecovered = true
+	for _, snapshot := range catalog.Snapshots {
+		if snapshot.State == NamedSnapshot_CREATING {
+			snapshot.State, snapshot.StateTime, snapshot.AttemptId = NamedSnapshot_FAILED, value.Timestamp, 0
+			snapshot.Failure = "'nereid node recover' has lost the outcome of its creation"
+		}
+	}
+	return catalog, nil
+}
+
 // IsReadable reports whether ranges serve the snapshot.
 func (s *NamedSnapshot) IsReadable() bool {
 	return s.GetState() == NamedSnapshot_READY || s.GetState() == NamedSnapshot_DAMAGED

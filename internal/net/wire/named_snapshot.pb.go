@@ -253,7 +253,9 @@ type SnapshotCatalog struct {
 	// last_scheduled_names has, by NamedSnapshot.Period, the last name that the schedule has completed.
 	LastScheduledNames map[int32]string `protobuf:"bytes,5,rep,name=last_scheduled_names,json=lastScheduledNames,proto3" json:"last_scheduled_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// lacks_space reports that the cluster has too little available space for new snapshots.
-	LacksSpace    bool `protobuf:"varint,6,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	LacksSpace bool `protobuf:"varint,6,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	// is_recovered is set from a recovery of the catalog's range until the coordinator's next pass.
+	IsRecovered   bool `protobuf:"varint,7,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *SnapshotCatalog) GetLastScheduledNames() map[int32]string {
 func (x *SnapshotCatalog) GetLacksSpace() bool {
 	if x != nil {
 		return x.LacksSpace
+	}
+	return false
+}
+
+func (x *SnapshotCatalog) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
 	}
 	return false
 }
@@ -1323,7 +1332,7 @@ var File_internal_net_wire_named_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_named_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"&internal/net/wire/named_snapshot.proto\x12\vnereid.wire\"\xa8\x03\n" +
+	"&internal/net/wire/named_snapshot.proto\x12\vnereid.wire\"\xcb\x03\n" +
 	"\x0fSnapshotCatalog\x128\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x1a.nereid.wire.NamedSnapshotR\tsnapshots\x129\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1d.nereid.wire.SnapshotScheduleR\bschedule\x12)\n" +
@@ -1331,7 +1340,8 @@ const file_internal_net_wire_named_snapshot_proto_rawDesc = "" +
 	"\x0eretained_bytes\x18\x04 \x01(\x03R\rretainedBytes\x12f\n" +
 	"\x14last_scheduled_names\x18\x05 \x03(\v24.nereid.wire.SnapshotCatalog.LastScheduledNamesEntryR\x12lastScheduledNames\x12\x1f\n" +
 	"\vlacks_space\x18\x06 \x01(\bR\n" +
-	"lacksSpace\x1aE\n" +
+	"lacksSpace\x12!\n" +
+	"\fis_recovered\x18\a \x01(\bR\visRecovered\x1aE\n" +
 	"\x17LastScheduledNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x04\n" +

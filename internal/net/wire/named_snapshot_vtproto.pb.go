@@ -29,6 +29,7 @@ func (m *SnapshotCatalog) CloneVT() *SnapshotCatalog {
 	r.ScheduleFailure = m.ScheduleFailure
 	r.RetainedBytes = m.RetainedBytes
 	r.LacksSpace = m.LacksSpace
+	r.IsRecovered = m.IsRecovered
 	if rhs := m.Snapshots; rhs != nil {
 		tmpContainer := make([]*NamedSnapshot, len(rhs))
 		for k, v := range rhs {
@@ -405,6 +406,16 @@ func (m *SnapshotCatalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRecovered {
+		i--
+		if m.IsRecovered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LacksSpace {
 		i--
@@ -1362,6 +1373,9 @@ func (m *SnapshotCatalog) SizeVT() (n int) {
 	if m.LacksSpace {
 		n += 2
 	}
+	if m.IsRecovered {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1987,6 +2001,26 @@ func (m *SnapshotCatalog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

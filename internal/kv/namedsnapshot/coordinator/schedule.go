@@ -37,16 +37,27 @@ func applySchedule(catalog *wire.SnapshotCatalog, version int64, current planInp
 		if count == 0 {
 			continue
 		}
+		if catalog.IsRecovered {
+			// Lost replicas may have acknowledged the snapshot of this interval, whose name must not get later contents.
+			recordScheduledName(catalog, p, p.formatName(current.now))
+		}
 		kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(snapshot *wire.NamedSnapshot) bool { return !snapshot.IsReadable() || snapshot.Period != p.kind })
 		for _, snapshot := range kept[:max(len(kept)-count, 0)] {
 			snapshot.State, surplus = wire.NamedSnapshot_DELETING, append(surplus, snapshot)
 		}
 		isComplete = requestIfDue(catalog, version, p, current) && isComplete
 	}
-	if isComplete {
+	if catalog.IsRecovered = false; isComplete {
 		catalog.ScheduleFailure = ""
 	}
 	return surplus
+}
+
+func recordScheduledName(catalog *wire.SnapshotCatalog, p period, name string) {
+	if catalog.LastScheduledNames == nil {
+		catalog.LastScheduledNames = map[int32]string{}
+	}
+	catalog.LastScheduledNames[int32(p.kind)] = name
 }
 
 // requestIfDue reports whether the current interval of p has had its snapshot. One that was deleted is not created again.
@@ -55,10 +66,7 @@ func requestIfDue(catalog *wire.SnapshotCatalog, version int64, p period, curren
 	var failure string
 	switch snapshot := catalog.FindSnapshot(name); {
 	case snapshot.IsReadable() || catalog.LastScheduledNames[int32(p.kind)] == name:
-		if catalog.LastScheduledNames == nil {
-			catalog.LastScheduledNames = map[int32]string{}
-		}
-		catalog.LastScheduledNames[int32(p.kind)] = name
+		recordScheduledName(catalog, p, name)
 		return true
 	case snapshot.GetState() == wire.NamedSnapshot_FAILED:
 		failure = snapshot.Failure
