@@ -12,6 +12,6 @@ Found by an independent test of clones and recovery.
 
 **Cost.** A linked engine needs `--engine-directory` at each start. A data directory that was moved by copying is refused until its original is renamed.
 
-**Limit.** An engine has no owner until this version has opened it, so until then only the directory is checked.
+**Limit.** An engine has no owner until this version has opened it, so until then only the directory is checked, and for a clone [its birth time](t270-clone-takes-ownerless-engine.md).
 
 **Tests.** `TestCopyDeletesOnlyItsOwnRetiredEngine`, `TestRetiredStoreLeavesAnEngineThatIsNotItsOwn`, `TestCopyDoesNotOpenTheEngineOfItsOriginal`.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -86,6 +87,35 @@ func checkEngineOwner(config Config, target string) error {
 	}
 	return fmt.Errorf("the engine %s belongs to the data directory %s: give %s a copy of it in another --engine-directory, or rename %s if that never runs again",
 		target, owner.DataDirectory, config.DataDirectory, owner.DataDirectory)
+}
+
+// checkEngineIsCopy refuses, for a clone, an engine without an owner that has not been copied with its data directory.
+// The name of a copied marker has the birth time of the original marker, which follows that of the original engine and precedes every backup.
+func checkEngineIsCopy(config Config) error {
+	target, err := resolveEngineLink(config, getStoreDirectory(config))
+	if err != nil || target == "" || !isAbsent(filepath.Join(target, engineOwnerFileName)) {
+		return err
+	}
+	originals, copies, err := newCopyDetector(config).internal.listNames()
+	if err != nil || len(originals) > 0 {
+		return err
+	}
+	fingerprint, err := readFingerprint(config.FS, target)
+	engineTime := parseBirthTime(fingerprint)
+	if !engineTime.IsZero() && slices.ContainsFunc(copies, func(name markerName) bool { return !parseBirthTime(name.fingerprint).Before(engineTime) }) {
+		return fmt.Errorf("the engine %s was not copied with the data directory %s, so it is that of the original: give the clone a copy of it in another --engine-directory", target, config.DataDirectory)
+	}
+	return err
+}
+
+// parseBirthTime returns the zero time for a result of readFingerprint that has none.
+func parseBirthTime(fingerprint string) time.Time {
+	var inode uint64
+	var seconds, nanoseconds int64
+	if _, err := fmt.Sscanf(fingerprint, "%d-%d.%d", &inode, &seconds, &nanoseconds); err != nil {
+		return time.Time{}
+	}
+	return time.Unix(seconds, nanoseconds)
 }
 
 // listStoreDirectories returns the paths of the current store and of the retired ones.

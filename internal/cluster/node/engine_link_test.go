@@ -8,10 +8,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 func TestRetiredStoreKeepsItsLinkedEngineUntilItIsRemoved(t *testing.T) {
@@ -65,8 +67,17 @@ func createOriginalAndCopy(t *testing.T) (original, copied Config) {
 	require.NoError(t, openAndCloseStore(original))
 	require.NoError(t, retireStore(original, 1))
 	require.NoError(t, openAndCloseStore(original))
+	// Birth times advance in ticks of the kernel, and a backup follows its original by at least one.
+	for startTime := readNewBirthTime(t); !startTime.IsZero() && readNewBirthTime(t).Equal(startTime); {
+	}
 	require.NoError(t, exec.Command("cp", "-a", originalRoot+"/.", copyRoot).Run())
 	return original, buildConfig(copyRoot)
+}
+
+func readNewBirthTime(t *testing.T) time.Time {
+	fingerprint, err := readFingerprint(vfs.Default, t.TempDir())
+	require.NoError(t, err)
+	return parseBirthTime(fingerprint)
 }
 
 func requireEngineCount(t *testing.T, expected int, config Config) {
@@ -128,4 +139,28 @@ func TestBackupOpensWithoutTheFormerPathOfItsEngine(t *testing.T) {
 	require.NoError(t, os.RemoveAll(original.EngineDirectory))
 	require.NoError(t, selectOwnEngines(copied))
 	require.NoError(t, openAndCloseStore(copied))
+}
+
+// An engine has no owner until this version starts its node.
+func TestCloneRefusesTheOwnerlessEngineOfItsOriginal(t *testing.T) {
+	if readNewBirthTime(t).IsZero() {
+		t.Skip("the filesystem has no birth times")
+	}
+	original, copied := createOriginalAndCopy(t)
+	for _, config := range []Config{original, copied} {
+		paths, err := filepath.Glob(filepath.Join(config.EngineDirectory, "*", engineOwnerFileName))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	mistaken := copied
+	mistaken.EngineDirectory = original.EngineDirectory
+	_, err := Restore(mistaken, RestoreOptions{IsClone: true})
+	require.ErrorContains(t, err, "was not copied with")
+
+	// On another machine, the copy of the engine has the path of the original.
+	require.NoError(t, errors.Join(os.RemoveAll(original.EngineDirectory), os.Rename(copied.EngineDirectory, original.EngineDirectory)))
+	_, err = Restore(mistaken, RestoreOptions{IsClone: true})
+	require.ErrorContains(t, err, "the store belongs to no cluster")
 }

@@ -39,6 +39,9 @@ type RestoreResult struct {
 func Restore(config Config, options RestoreOptions) (result RestoreResult, err error) {
 	config = config.applyDefaults()
 	olderLogState, err := prepareStoppedStore(config)
+	if err == nil && options.IsClone {
+		err = checkEngineIsCopy(config)
+	}
 	if err != nil {
 		return result, err
 	} else if olderLogState != "" {
