@@ -6,8 +6,7 @@ import (
 	"sort"
 	"syscall"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -20,8 +19,8 @@ const listingPageLength = 2048
 type Directory struct {
 	file *File
 
-	// semaphore guards the other fields.
-	semaphore *semaphore.Weighted
+	// mutex guards the other fields.
+	mutex *clock.CallMutex
 	// snapshot is nil if the whole listing is in page.
 	snapshot *kvclient.ReadSnapshot
 	// pageStarts is empty until a listing has begun. It has an element for each
@@ -43,13 +42,13 @@ func (f *FileSystem) OpenDirectory(ctx context.Context, credentials Credentials,
 	if err != nil {
 		return nil, err
 	}
-	return &Directory{file: file, semaphore: semaphore.NewWeighted(1)}, nil
+	return &Directory{file: file, mutex: clock.NewCallMutex()}, nil
 }
 
 // Close releases the snapshot.
 func (d *Directory) Close() {
-	_ = d.semaphore.Acquire(context.Background(), 1) // Only the end of the context fails it.
-	defer d.semaphore.Release(1)
+	_ = d.mutex.Lock(context.Background()) // Only the end of the context fails it.
+	defer d.mutex.Unlock()
 	d.endListing()
 	_ = d.file.Close(context.Background()) // The file has no lock, so only a second Close fails.
 }
@@ -63,10 +62,10 @@ func (d *Directory) ReadEntries(ctx context.Context, offset int64) ([]Entry, err
 	if offset < 0 {
 		return nil, fmt.Errorf("directory offset %d is negative: %w", offset, syscall.EINVAL)
 	}
-	if err := d.semaphore.Acquire(ctx, 1); err != nil {
+	if err := d.mutex.Lock(ctx); err != nil {
 		return nil, err
 	}
-	defer d.semaphore.Release(1)
+	defer d.mutex.Unlock()
 	if err := d.file.checkOpen(); err != nil {
 		return nil, err
 	}

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -34,8 +32,8 @@ type session struct {
 	clientName string
 	// id changes when the session has expired and a new one has started.
 	id atomic.Uint64
-	// semaphore serializes the changes of id.
-	semaphore *semaphore.Weighted
+	// renewalMutex serializes the changes of id.
+	renewalMutex *clock.CallMutex
 	// passedEpoch is the epoch of the last pin round that succeeded.
 	passedEpoch atomic.Int64
 	// heartbeatTime is the latest start of a heartbeat or a keepalive that succeeded.
@@ -49,7 +47,7 @@ func startSession(ctx context.Context, client *kvclient.Client, clientName strin
 	if client.IsReadOnly() {
 		clientName = "" // A reader may store no bytes.
 	}
-	startTime, started := clock.Now(), &session{clientName: clientName, semaphore: semaphore.NewWeighted(1)}
+	startTime, started := clock.Now(), &session{clientName: clientName, renewalMutex: clock.NewCallMutex()}
 	started.limits.conversionEnds = make(chan struct{}, 1)
 	sessionID, err := started.registerID(ctx, client)
 	if err != nil {
@@ -148,10 +146,10 @@ func isSessionLive(ctx context.Context, client *kvclient.Client, sessionID uint6
 
 // renewSession replaces the session expiredID, unless it is live or another caller has replaced it.
 func (f *FileSystem) renewSession(ctx context.Context, expiredID uint64) error {
-	if err := f.session.semaphore.Acquire(ctx, 1); err != nil {
+	if err := f.session.renewalMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer f.session.semaphore.Release(1)
+	defer f.session.renewalMutex.Unlock()
 	if f.session.id.Load() != expiredID {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // maxCallWaitDepth limits the chain of calls that wait for each other, because that chain can be a cycle.
-const maxCallWaitDepth = 3
+const maxCallWaitDepth = 5
 
 // WithCallTimeout is context.WithTimeout for a call that may wait in queues. The timeout restarts
 // whenever a queue advances that BeginQueueWait has announced with the returned context or a descendant.
@@ -78,10 +78,7 @@ func beginWait(ctx context.Context, wait *queueWait) (endWait func()) {
 	if progress == nil {
 		return func() {}
 	}
-	progress.mutex.Lock()
-	defer progress.mutex.Unlock()
-	progress.waits = append(progress.waits, wait)
-	return func() { progress.endWait(wait) }
+	return progress.beginWait(wait)
 }
 
 type callProgressKey struct{}
@@ -138,6 +135,13 @@ func (w *queueWait) getTimes(depth int) (times progressTimes) {
 		times.keepaliveTime = stepStartTime.Add(min(time.Since(stepStartTime), w.maxStepDuration))
 	}
 	return times
+}
+
+func (p *CallProgress) beginWait(wait *queueWait) (endWait func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.waits = append(p.waits, wait)
+	return func() { p.endWait(wait) }
 }
 
 func (p *CallProgress) endWait(wait *queueWait) {

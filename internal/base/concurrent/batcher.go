@@ -1,8 +1,11 @@
 package concurrent
 
 import (
+	"context"
 	"slices"
 	"sync"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
 // Batcher joins the requests that arrive while others with the same key are running.
@@ -25,6 +28,8 @@ type batchQueue[Request, Response any] struct {
 	// filled, if not nil, is closed when waiting has expectedCount elements.
 	filled        chan struct{}
 	expectedCount int
+	// progress has the progress of all runs in the slots.
+	progress clock.SharedProgress
 }
 
 // Queued is a request that waits for a batch, or is part of one.
@@ -36,6 +41,12 @@ type Queued[Request, Response any] struct {
 	Err      error
 
 	length int
+	queue  *batchQueue[Request, Response]
+}
+
+// BeginWait restarts the timeouts of the call of ctx with the progress of the runs for the request's key (see BeginRun), until endWait.
+func (q *Queued[Request, Response]) BeginWait(ctx context.Context) (endWait func()) {
+	return q.queue.progress.BeginWait(ctx)
 }
 
 // Complete delivers the result of the request.
@@ -60,12 +71,19 @@ func (b *Batcher[Key, Request, Response]) Admit(key Key, request Request, length
 		queue.slotCount++
 		return nil
 	}
-	queued := &Queued[Request, Response]{Request: request, Done: make(chan struct{}), length: length}
+	queued := &Queued[Request, Response]{Request: request, Done: make(chan struct{}), length: length, queue: queue}
 	if queue.waiting = append(queue.waiting, queued); queue.filled != nil && len(queue.waiting) >= queue.expectedCount {
 		close(queue.filled)
 		queue.filled = nil
 	}
 	return queued
+}
+
+// BeginRun is clock.SharedProgress.BeginWork for a request or a batch that the waiters of key are behind. The caller has a slot.
+func (b *Batcher[Key, Request, Response]) BeginRun(ctx context.Context, key Key) (_ context.Context, endRun func(hasSucceeded bool)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.queues[key].progress.BeginWork(ctx)
 }
 
 // PassSlot releases the caller's slot. While requests wait, a task first calls runBatch, which

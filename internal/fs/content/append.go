@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -46,7 +47,9 @@ func (s *Store) appendInline(ctx context.Context, inode uint64, request WriteReq
 	key := appendKey{inode, string(encodeMessage(&wire.Transaction{Operations: request.Operations}))}
 	if queued := s.appends.Admit(key, queuedAppend{data: extent.Data}, len(extent.Data)); queued == nil {
 		defer s.appends.PassSlot(key, s.tasks, func() { s.commitBatch(key, request.Operations) })
-		if result, err := s.commitInline(ctx, buildSharedChange(inode, request, extent)); !errors.Is(err, ErrTooLarge) {
+		ctx, endRun := s.appends.BeginRun(ctx, key)
+		result, err := s.commitInline(ctx, buildSharedChange(inode, request, extent))
+		if endRun(err == nil); !errors.Is(err, ErrTooLarge) {
 			return result, err
 		}
 	} else if result, err := s.waitForAppend(ctx, key, queued); !errors.Is(err, errBatchFailed) {
@@ -67,7 +70,8 @@ func buildSharedChange(inode uint64, request WriteRequest, extent *wire.Extent) 
 
 // commitBatch uses no caller's context, because one cancellation must not fail the other appends.
 func (s *Store) commitBatch(key appendKey, operations []*wire.Operation) {
-	ctx, cancel := context.WithTimeout(s.lifetime, s.kv.GetTimeout())
+	ctx, endRun := s.appends.BeginRun(s.lifetime, key)
+	ctx, cancel := clock.WithCallTimeout(ctx, s.kv.GetTimeout())
 	defer cancel()
 	startTime := time.Now()
 	requestID, err := s.kv.NewRequestID(ctx)
@@ -82,6 +86,7 @@ func (s *Store) commitBatch(key appendKey, operations []*wire.Operation) {
 		request := WriteRequest{IsAppend: true, Length: extent.Length, Operations: operations}
 		result, err = s.attemptInline(ctx, requestID, buildSharedChange(key.inode, request, extent))
 	}
+	endRun(result != nil)
 	if errors.Is(err, kvclient.ErrAborted) || errors.Is(err, errBacklog) || errors.Is(err, ErrTooLarge) {
 		err = errBatchFailed
 	}
@@ -118,8 +123,9 @@ func (s *Store) waitForNextBatch(key appendKey, filled <-chan struct{}, commitDu
 // waitForAppend ends like any commit when ctx ends: the client settles the
 // request before its next call on the inode. That may abort the batch.
 func (s *Store) waitForAppend(ctx context.Context, key appendKey, queued *concurrent.Queued[queuedAppend, *Result]) (*Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.kv.GetTimeout())
+	ctx, cancel := clock.WithCallTimeout(ctx, s.kv.GetTimeout())
 	defer cancel()
+	defer queued.BeginWait(ctx)()
 	select {
 	case <-queued.Done:
 		return queued.Response, queued.Err

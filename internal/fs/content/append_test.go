@@ -121,3 +121,25 @@ func TestCanceledAppendNeverLandsAfterTheNextCall(t *testing.T) {
 		assert.Equal(t, byte(0xfe), data[len(data)-1])
 	})
 }
+
+func TestAppendsWaitWhileTheirBatchesAdvance(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		const appenderCount, recordLength = 400, 4 << 10
+		store, client := f.startClient()
+		f.cluster.Network.LimitBandwidth(client.Name, 50_000)
+		defer f.cluster.Network.LimitBandwidth(client.Name, 0)
+		startTime := time.Now()
+		var appenders sync.WaitGroup
+		for range appenderCount {
+			appenders.Go(func() {
+				request := makeRequest(make([]byte, recordLength), 0)
+				request.IsAppend, request.MayShareCommit = true, true
+				_, err := store.NewWriter(f.inode).Write(f.ctx, request)
+				assert.NoError(t, err)
+			})
+		}
+		appenders.Wait()
+		require.Greater(t, time.Since(startTime), kvclient.DefaultTimeout)
+		f.requireContent(make([]byte, appenderCount*recordLength))
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -41,6 +42,8 @@ type Stream struct {
 	inode   uint64
 	// lastWriteLength is the length of the write that began last.
 	lastWriteLength atomic.Int64
+	// grantProgress is that of the write that carries a grant.
+	grantProgress clock.SharedProgress
 
 	mutex sync.Mutex
 	// At most one of the next four fields is set, in this order.
@@ -92,6 +95,9 @@ func (s *Stream) Write(ctx context.Context, writer *content.Writer, request cont
 	weight := 1 + int(min(request.Length/bytesPerWriteCount, minWriteCount-2))
 	log := s.beginOrdinaryWrite(isSmall, weight)
 	if log != nil {
+		var endGrant func(hasSucceeded bool)
+		ctx, endGrant = s.grantProgress.BeginWork(ctx)
+		defer func() { endGrant(err == nil) }()
 		request.MayShareCommit, request.Data = false, countedReader{request.Data, &s.grantReadCount}
 		request.Operations = append(slices.Clip(request.Operations), buildGrantOperation(buildGrant(log.descriptor, lockSessionID)))
 	}
@@ -148,16 +154,23 @@ func (s *Stream) waitForHolder(ctx context.Context, needsLog bool) (*holder, err
 		if finished == nil {
 			return held, nil
 		}
-		select {
-		case <-finished:
-		case <-time.After(outageDelay):
-			// The caller of another write controls how long its data takes to read. In an outage, each write has its own timeout.
-			if s.grantReadCount.Load() > 0 || s.manager.kv.HasBlockedCall() {
-				return nil, nil
-			}
-		case <-ctx.Done():
-			return nil, fmt.Errorf("write to inode %#x: %w: %w", s.inode, kvclient.ErrUnavailable, ctx.Err())
+		if mayWaitAgain, err := s.waitForStep(ctx, finished); !mayWaitAgain {
+			return nil, err
 		}
+	}
+}
+
+// waitForStep waits for up to outageDelay until finished is closed.
+func (s *Stream) waitForStep(ctx context.Context, finished <-chan struct{}) (mayWaitAgain bool, err error) {
+	defer s.grantProgress.BeginWait(ctx)()
+	select {
+	case <-finished:
+		return true, nil
+	case <-time.After(outageDelay):
+		// The caller of another write controls how long its data takes to read. In an outage, each write has its own timeout.
+		return s.grantReadCount.Load() == 0 && !s.manager.kv.HasBlockedCall(), nil
+	case <-ctx.Done():
+		return false, fmt.Errorf("write to inode %#x: %w: %w", s.inode, kvclient.ErrUnavailable, ctx.Err())
 	}
 }
 

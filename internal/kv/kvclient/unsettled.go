@@ -6,19 +6,25 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // unsettledSet tracks the requests whose outcome is unknown to this client.
 type unsettledSet struct {
 	mutex sync.RWMutex
-	// settledByGroup holds, for each group of such a request, a channel that is closed when it is settled.
-	settledByGroup map[uint64][]chan struct{}
+	// settledByGroup holds the settlement of such a request for each of its groups.
+	settledByGroup map[uint64][]*settlement
+}
+
+type settlement struct {
+	finished chan struct{}
+	progress *clock.CallProgress
 }
 
 // add registers transaction, and returns the function that reports it settled.
-func (s *unsettledSet) add(transaction *wire.Transaction) (markSettled func()) {
-	settled := make(chan struct{})
+func (s *unsettledSet) add(transaction *wire.Transaction, progress *clock.CallProgress) (markSettled func()) {
+	settled := &settlement{finished: make(chan struct{}), progress: progress}
 	groups := map[uint64]bool{}
 	for _, operation := range transaction.Operations {
 		groups[operation.GetGroup()] = true
@@ -26,7 +32,7 @@ func (s *unsettledSet) add(transaction *wire.Transaction) (markSettled func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.settledByGroup == nil {
-		s.settledByGroup = map[uint64][]chan struct{}{}
+		s.settledByGroup = map[uint64][]*settlement{}
 	}
 	for group := range groups {
 		s.settledByGroup[group] = append(s.settledByGroup[group], settled)
@@ -34,9 +40,9 @@ func (s *unsettledSet) add(transaction *wire.Transaction) (markSettled func()) {
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		close(settled)
+		close(settled.finished)
 		for group := range groups {
-			s.settledByGroup[group] = slices.DeleteFunc(s.settledByGroup[group], func(other chan struct{}) bool { return other == settled })
+			s.settledByGroup[group] = slices.DeleteFunc(s.settledByGroup[group], func(other *settlement) bool { return other == settled })
 			if len(s.settledByGroup[group]) == 0 {
 				delete(s.settledByGroup, group)
 			}
@@ -58,12 +64,15 @@ func (s *unsettledSet) hasGroup(group uint64) bool {
 // waitForGroup returns once the requests that are now unsettled on group are settled.
 func (s *unsettledSet) waitForGroup(ctx context.Context, group uint64) error {
 	s.mutex.RLock()
-	channels := slices.Clone(s.settledByGroup[group])
+	settlements := slices.Clone(s.settledByGroup[group])
 	s.mutex.RUnlock()
-	for _, settled := range channels {
+	for _, settled := range settlements {
+		endWait := clock.BeginCallWait(ctx, func() *clock.CallProgress { return settled.progress })
 		select {
-		case <-settled:
+		case <-settled.finished:
+			endWait()
 		case <-ctx.Done():
+			endWait()
 			return fmt.Errorf("%w: an earlier request on group %#x has an unknown outcome: %w", ErrUnavailable, group, ctx.Err())
 		}
 	}
@@ -73,10 +82,11 @@ func (s *unsettledSet) waitForGroup(ctx context.Context, group uint64) error {
 // SettleInBackground aborts transaction unless it is decided.
 // The client's later calls on its groups wait until its outcome is final.
 func (c *Client) SettleInBackground(transaction *wire.Transaction) {
-	markSettled, write := c.unsettled.add(transaction), c.cache.beginWrite(transaction, nil)
+	ctx, progress := clock.WithCallProgress(c.lifetime)
+	markSettled, write := c.unsettled.add(transaction, progress), c.cache.beginWrite(transaction, nil)
 	anchorGroup, id := transaction.AnchorGroup, transaction.Id
 	c.startBackground(func() {
-		_, err := c.WaitUntilSettled(c.lifetime, anchorGroup, id)
+		_, err := c.WaitUntilSettled(ctx, anchorGroup, id)
 		if err == nil {
 			write.end()
 			markSettled()

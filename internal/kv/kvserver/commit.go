@@ -10,10 +10,23 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// commitTransaction decides a transaction whose anchor is in this range.
-func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.Transaction) (_ *wire.Outcome, err error) {
+// serveTransaction returns the complete outcome of a transaction whose anchor is in this range.
+func (r *rangeServer) serveTransaction(ctx context.Context, transaction *wire.Transaction) (outcome *wire.Outcome, err error) {
 	r.maintenance.requests.beginRequest(transaction.Id)
 	defer func() { r.maintenance.requests.endRequest(transaction.Id, err == nil) }()
+	if transaction.MayShareCommand {
+		outcome, err = r.commitSharedAppend(ctx, transaction)
+	} else {
+		outcome, err = r.commitWithinInlineLimit(ctx, transaction)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.completeOutcome(ctx, transaction.AnchorGroup, transaction.Id, outcome)
+}
+
+// commitTransaction decides a transaction whose anchor is in this range.
+func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.Transaction) (*wire.Outcome, error) {
 	if err := r.reservations.waitForReservations(ctx, transaction); err != nil {
 		return nil, err
 	}

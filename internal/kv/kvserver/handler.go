@@ -102,14 +102,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	var err error
 	switch body := request.Body.(type) {
 	case *wire.RangeRequest_Transaction:
-		if body.Transaction.MayShareCommand {
-			response.Outcome, err = r.commitSharedAppend(ctx, body.Transaction)
-		} else {
-			response.Outcome, err = r.commitWithinInlineLimit(ctx, body.Transaction)
-		}
-		if err == nil {
-			response.Outcome, err = r.completeOutcome(ctx, group, body.Transaction.Id, response.Outcome)
-		}
+		response.Outcome, err = r.serveTransaction(ctx, body.Transaction)
 		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
 			r.reservations.releaseAfterCommit(body.Transaction)
 			s.busyLocalities.observeCommit(body.Transaction)

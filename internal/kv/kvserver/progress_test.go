@@ -198,3 +198,53 @@ func TestWaitForALockWithAnUnavailableAnchorFailsInASlowRange(t *testing.T) {
 		})
 	}
 }
+
+func TestReservationsWaitWhileTheirQueueAdvances(t *testing.T) {
+	const reservationDuration = time.Second
+	for name, turnDuration := range map[string]time.Duration{"released": reservationDuration * 3 / 4, "expired": 2 * reservationDuration} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+				const clientCount = 60
+				var workers sync.WaitGroup
+				startTime := time.Now()
+				for range clientCount {
+					client := cluster.NewClient()
+					workers.Go(func() {
+						reservation, err := client.Reserve(t.Context(), getGroup(0), testKey, reservationDuration)
+						if assert.NoError(t, err) {
+							time.Sleep(turnDuration)
+							_, err = client.Commit(t.Context(), &wire.Transaction{AnchorGroup: getGroup(0), Operations: []*wire.Operation{newAddition(0, 1)}, ReservationId: reservation.GetID()})
+							assert.NoError(t, err)
+						}
+					})
+				}
+				workers.Wait()
+				require.EqualValues(t, clientCount, readCounter(t, cluster.NewClient(), 0))
+				require.Greater(t, time.Since(startTime), kvclient.DefaultTimeout)
+			})
+		})
+	}
+}
+
+func TestSharedAppendsBehindASlowLinkDoNotExpire(t *testing.T) {
+	runCluster(t, testcluster.Config{}, 0, func(t *testing.T, cluster *testcluster.Cluster) {
+		const appendCount = 36
+		client, leaderIndex, startTime := cluster.NewClient(), cluster.WaitForLeader(appendGroup), time.Now()
+		cluster.IsolateNode((leaderIndex + 1) % 3)
+		defer cluster.Heal()
+		cluster.Network.LimitBandwidth(cluster.GetNodeName((leaderIndex+2)%3), 20_000)
+		defer cluster.Network.LimitBandwidth(cluster.GetNodeName((leaderIndex+2)%3), 0)
+		var appenders sync.WaitGroup
+		for range appendCount {
+			appenders.Go(func() {
+				_, err := client.Commit(t.Context(), buildSharedAppend(make([]byte, wire.MaxSharedAppendLength/2+1)))
+				assert.NoError(t, err)
+			})
+		}
+		appenders.Wait()
+		header, err := client.Get(t.Context(), appendGroup, headerKey)
+		require.NoError(t, err)
+		require.EqualValues(t, appendCount*(wire.MaxSharedAppendLength/2+1), header.GetField(wire.ExtentFieldLength))
+		require.Greater(t, time.Since(startTime), 2*wire.OutcomeRetention)
+	})
+}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -18,6 +20,9 @@ import (
 // client does not, so its queued requests do not each hold the key for their duration.
 var errReservationExpired = errors.New("an earlier reservation of the key has expired")
 
+// expiredQueueRetention exceeds the time in which a client repeats a request after errReservationExpired.
+const expiredQueueRetention = time.Second
+
 // reservationTable orders the contenders for the keys that a client has reserved. It only
 // delays transactions, so it is not replicated. See kvclient.Reservation.
 type reservationTable struct {
@@ -25,7 +30,7 @@ type reservationTable struct {
 	queues map[readlease.Key]*reservationQueue
 }
 
-// reservationQueue exists while its key has a holder or a waiter.
+// reservationQueue exists while its key has a holder or a waiter, and for expiredQueueRetention after an expiry.
 type reservationQueue struct {
 	// semaphore is first in, first out. A transaction holds it only for an instant.
 	semaphore *semaphore.Weighted
@@ -35,12 +40,26 @@ type reservationQueue struct {
 	// holderID and release are zero unless a reservation holds the semaphore.
 	holderID uint64
 	release  func()
+	// advanceTime is the last release by a holder or commit of the key, or nil. An expiry does not count, because
+	// each reservation expires in a range that commits nothing.
+	advanceTime atomic.Pointer[time.Time]
+}
+
+func (q *reservationQueue) recordAdvance() { q.advanceTime.Store(new(time.Now())) }
+
+func (q *reservationQueue) getAdvanceTime() time.Time {
+	if advanceTime := q.advanceTime.Load(); advanceTime != nil {
+		return *advanceTime
+	}
+	return time.Time{}
 }
 
 // enterQueue acquires the semaphore of queue, after the caller has counted itself as a user. leave is idempotent.
 func (t *reservationTable) enterQueue(ctx context.Context, key readlease.Key, queue *reservationQueue) (leave func(), err error) {
 	defer slowlog.BeginStep().End(ctx, "wait for a reservation")
+	endWait := clock.BeginQueueWait(ctx, queue.getAdvanceTime)
 	err = queue.semaphore.Acquire(ctx, 1)
+	endWait()
 	leave = sync.OnceFunc(func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -48,14 +67,31 @@ func (t *reservationTable) enterQueue(ctx context.Context, key readlease.Key, qu
 			queue.holderID, queue.release = 0, nil
 			queue.semaphore.Release(1)
 		}
-		if queue.userCount--; queue.userCount == 0 {
-			delete(t.queues, key)
-		}
+		t.removeUserLocked(key, queue)
 	})
 	if err != nil {
 		leave()
 	}
 	return leave, err
+}
+
+func (t *reservationTable) removeUserLocked(key readlease.Key, queue *reservationQueue) {
+	if queue.userCount--; queue.userCount == 0 {
+		delete(t.queues, key)
+	}
+}
+
+// recordExpiry makes the waiters of queue repeat their requests. It keeps queue meanwhile, so that they miss no advance.
+func (t *reservationTable) recordExpiry(key readlease.Key, queue *reservationQueue) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue.expiryCount++
+	queue.userCount++
+	time.AfterFunc(expiredQueueRetention, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.removeUserLocked(key, queue)
+	})
 }
 
 // changeReservation acquires or releases a reservation. A repeated request has no further effect.
@@ -103,13 +139,12 @@ func (r *rangeServer) changeReservation(ctx context.Context, group uint64, reque
 	}
 	defer t.mutex.Unlock()
 	timer := time.AfterFunc(time.Duration(request.DurationNanoseconds), func() {
-		t.mutex.Lock()
-		queue.expiryCount++
-		t.mutex.Unlock()
+		t.recordExpiry(key, queue)
 		leave()
 	})
 	queue.holderID, queue.release = request.ReservationId, func() {
 		timer.Stop()
+		queue.recordAdvance()
 		leave()
 	}
 	return nil
@@ -117,14 +152,19 @@ func (r *rangeServer) changeReservation(ctx context.Context, group uint64, reque
 
 // releaseAfterCommit ends the reservation of transaction. Its sender goes on to wait for subscribers, which may need the key.
 func (t *reservationTable) releaseAfterCommit(transaction *wire.Transaction) {
-	if transaction.ReservationId == 0 {
-		return
-	}
 	release := func() {}
 	t.mutex.Lock()
-	for _, queue := range t.queues {
-		if queue.holderID == transaction.ReservationId {
-			release = queue.release
+	for _, operation := range transaction.Operations {
+		// In a slow range, the reservation of a transaction expires before its commit.
+		if queue := t.queues[readlease.Key{Group: operation.Group, Key: string(operation.Key)}]; queue != nil && operation.IsMutation() {
+			queue.recordAdvance()
+		}
+	}
+	if transaction.ReservationId != 0 {
+		for _, queue := range t.queues {
+			if queue.holderID == transaction.ReservationId {
+				release = queue.release
+			}
 		}
 	}
 	t.mutex.Unlock()

@@ -33,6 +33,18 @@ func (r *runningRequests) endRequest(id *wire.RequestID, hasOutcome bool) {
 	}
 }
 
+// hasRequestBefore reports whether a handler is running whose request has an ID below timestamp.
+func (r *runningRequests) hasRequestBefore(timestamp int64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for requestTimestamp, count := range r.countByTimestamp {
+		if count > 0 && requestTimestamp != 0 && requestTimestamp < timestamp {
+			return true
+		}
+	}
+	return false
+}
+
 // maxInterruptedRequestCount bounds the memory of a replica that runs no collection.
 const maxInterruptedRequestCount = 1024
 

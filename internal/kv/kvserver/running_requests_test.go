@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -41,4 +42,56 @@ func TestRequestDoesNotExpireWhileItsCoordinatorRepeatsIt(t *testing.T) {
 		time.Sleep(3 * wire.OutcomeRetention)
 		require.Zero(t, countRows(t, cluster, engine.TableRecord, 1))
 	})
+}
+
+func TestMergeDoesNotExpireARunningRequest(t *testing.T) {
+	config := testcluster.Config{ConfigureClient: func(config *kvclient.Config) { config.Timeout = 10 * time.Minute }}
+	runCluster(t, config, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		for groupIndex, leaderIndex := range []int{0, 0, 1} {
+			cluster.TransferLeadership(getGroup(groupIndex), leaderIndex)
+		}
+		client := cluster.NewClient()
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+			return source == cluster.GetNodeName(0) && method == kvclient.MethodExecute
+		}})
+		var commits sync.WaitGroup
+		commits.Go(func() {
+			_, err := commit(t.Context(), client, newAddition(0, 1), newAddition(2, 1))
+			assert.NoError(t, err)
+		})
+		for range 10 {
+			time.Sleep(wire.OutcomeRetention / 3)
+			requireCommit(t, client, newAddition(1, 0)) // This raises the floor of the anchor's neighbor.
+		}
+		merger := cluster.GetStore(0).GetHost().GetMerger()
+		assert.ErrorContains(t, merger.MergeRanges(t.Context(), getGroup(1)), "is working on a request")
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{})
+		commits.Wait()
+		require.EqualValues(t, 1, readCounter(t, client, 2))
+		require.NoError(t, merger.MergeRanges(t.Context(), getGroup(1)))
+	})
+}
+
+func TestRequestDoesNotExpireWhileItArrives(t *testing.T) {
+	var commitErr error
+	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+		const bytesPerSecond, arrivalSeconds = 32 << 10, 120
+		slowClient, otherClient := cluster.StartClient(), cluster.NewClient()
+		requireCommit(t, slowClient.KV, newAddition(0, 1))
+		cluster.Network.LimitBandwidth(slowClient.Name, bytesPerSecond)
+		var puts []*wire.Operation
+		for index := range arrivalSeconds {
+			puts = append(puts, kvclient.Put(getGroup(0), []byte{byte(index)}, &wire.Value{Data: make([]byte, bytesPerSecond)}))
+		}
+		var commits sync.WaitGroup
+		commits.Go(func() { _, commitErr = commit(t.Context(), slowClient.KV, puts...) })
+		for range arrivalSeconds / 10 {
+			time.Sleep(10 * time.Second)
+			requireCommit(t, otherClient, newAddition(0, 1)) // The floor of an idle range does not rise.
+		}
+		if commits.Wait(); commitErr != nil {
+			require.ErrorContains(t, commitErr, "EXPIRED")
+		}
+	})
+	knownbug.ExpectFailure(t, "U40", func() error { return commitErr })
 }

@@ -47,7 +47,10 @@ func (r *rangeServer) commitSharedAppend(ctx context.Context, transaction *wire.
 	queued := r.appends.Admit(key, transaction, len(getAppendedData(transaction)))
 	if queued == nil {
 		defer r.appends.PassSlot(key, r.store.tasks, func() { r.commitAppendBatch(key) })
-		return r.commitTransaction(ctx, transaction)
+		ctx, endRun := r.appends.BeginRun(ctx, key)
+		outcome, err := r.commitTransaction(ctx, transaction)
+		endRun(err == nil)
+		return outcome, err
 	}
 	if err := r.waitForAppendBatch(ctx, queued); err != nil {
 		return nil, err
@@ -59,7 +62,7 @@ func (r *rangeServer) commitSharedAppend(ctx context.Context, transaction *wire.
 }
 
 func (r *rangeServer) waitForAppendBatch(ctx context.Context, queued *queuedAppend) error {
-	defer r.replica.BeginLogWait(ctx)()
+	defer queued.BeginWait(ctx)()
 	select {
 	case <-queued.Done:
 		return nil
@@ -75,8 +78,9 @@ func (r *rangeServer) commitAppendBatch(key appendKey) {
 	if len(batch) == 0 {
 		return
 	}
-	outcomes, err := r.proposeAppends(r.store.lifetime, batch)
-	if err != nil {
+	ctx, endRun := r.appends.BeginRun(r.store.lifetime, key)
+	outcomes, err := r.proposeAppends(ctx, batch)
+	if endRun(err == nil); err != nil {
 		outcomes = make([]*wire.Outcome, len(batch))
 	}
 	for index, queued := range batch {

@@ -64,6 +64,8 @@ func (b *classBudget) getLimiter(method Method) *callLimiter {
 type callLimiter struct {
 	maxCallCount, maxMessageBytes int64
 	callCount, messageBytes       atomic.Int64
+	// successCount counts the calls that have returned a response to a client that still waited for it.
+	successCount atomic.Uint64
 }
 
 // acquire reports whether a request that counts as weight calls is within the limits. If so, release must follow.

@@ -7,6 +7,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
 const (
@@ -98,6 +100,9 @@ func (c *clientConnection) checkProgressLocked(now time.Time, hasReceived bool) 
 	lastTime := new(now)
 	c.peer.progress.lastTime.Store(lastTime)
 	c.peer.client.progress.lastTime.Store(lastTime)
+	if arriving, isOutstanding := c.calls[c.checkedCallID]; isOutstanding && arriving.progress == nil {
+		clock.RecordProgress(arriving.ctx)
+	}
 	for callID, call := range c.calls {
 		if call.progress != nil {
 			call.recordProgress(lastTime)

@@ -42,6 +42,28 @@ func (c *serverConnection) reportCallProgress(callID uint64, progress *clock.Cal
 	}
 }
 
+// refusalState is what a connection has observed of a callLimiter that has refused its requests.
+type refusalState struct {
+	successCount uint64
+	advanceTime  time.Time
+}
+
+// reportLimiterProgress precedes a refusal by limiter. The client repeats that request, and so waits for the admitted calls.
+func (c *serverConnection) reportLimiterProgress(callID uint64, limiter *callLimiter) {
+	if c.refusals == nil {
+		c.refusals = map[*callLimiter]refusalState{}
+	}
+	state, hasRefused := c.refusals[limiter]
+	successCount := limiter.successCount.Load()
+	if hasRefused && successCount != state.successCount {
+		state.advanceTime = time.Now()
+	}
+	state.successCount = successCount
+	if c.refusals[limiter] = state; time.Since(state.advanceTime) < serverTickInterval {
+		c.sendProgress(callID, progressAdvance)
+	}
+}
+
 func (c *serverConnection) sendProgress(callID uint64, kind progressKind) {
 	c.writer.enqueue(allocateFrame(frameHeader{kind: kindProgress, methodID: kind, callID: callID}))
 	c.writer.flushInBackground()

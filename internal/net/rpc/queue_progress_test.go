@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -49,5 +50,46 @@ func TestCanceledCallsLeaveNoResponseOnASlowLink(t *testing.T) {
 		}
 		advanceTime(2 * callCount * time.Second)
 		assert.Less(t, f.serverEndpoint.GetSentBytes(), int64(callCount*responseBytes/3))
+	})
+}
+
+func TestRefusedCallTimesOutOnlyAfterTheAdmittedCallsHaveStopped(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const timeout, advanceDuration = 10 * time.Second, time.Minute
+		request := make(rawMessage, rpc.MaxMessageBytes)
+		for range 3 {
+			f.startCall(t.Context(), methodWait, &request, nil)
+		}
+		shorterRequest := request[:len(request)-1000]
+		f.startCall(t.Context(), methodWait, &shorterRequest, nil)
+		synctest.Wait()
+		startTime := time.Now()
+		ctx, cancel := clock.WithCallTimeout(t.Context(), timeout)
+		defer cancel()
+		for refusedRequest := request[:2000]; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			if err := <-f.startCall(ctx, methodWait, &refusedRequest, nil); ctx.Err() == nil {
+				require.ErrorIs(t, err, rpc.ErrOverloaded)
+			}
+			if time.Since(startTime) < advanceDuration {
+				require.NoError(t, f.call(methodEcho))
+			}
+		}
+		assert.WithinDuration(t, startTime.Add(advanceDuration+timeout), time.Now(), 3*time.Second)
+	})
+}
+
+func TestCallDoesNotTimeOutWhileItsResponseArrives(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const timeout, responseBytes = 10 * time.Second, 4 << 20
+		rpc.Handle(f.server.Server, methodCustom, func(context.Context, *rawMessage, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+			return new(make(rawMessage, responseBytes)), nil, nil
+		})
+		f.network.LimitBandwidth("server", responseBytes/30)
+		ctx, cancel := clock.WithCallTimeout(t.Context(), timeout)
+		defer cancel()
+		startTime := time.Now()
+		_, err := f.client.Call(ctx, serverAddress, methodCustom, nil, &rawMessage{}, nil)
+		require.NoError(t, err)
+		assert.Greater(t, time.Since(startTime), timeout)
 	})
 }

@@ -62,6 +62,7 @@ func (c *serverCall) admit() bool {
 	}
 	if !c.budget.getLimiter(c.handler.method).acquire(1, c.header) {
 		c.releaseQuota()
+		c.connection.reportLimiterProgress(c.header.callID, c.budget.getLimiter(c.handler.method))
 		return false
 	}
 	return true
@@ -97,7 +98,11 @@ func (c *serverCall) enqueueResult(response Message, attachment *buffer.Buffer, 
 	frame.callID = callID
 	c.handler.metrics.calls.RecordCall(c.arrivalTime, err != nil)
 	c.recordBytes(frame)
-	advancesQueue := c.responseBytes > 0 && err == nil && c.Err() == nil
+	hasSucceeded := err == nil && c.Err() == nil
+	if hasSucceeded {
+		c.budget.getLimiter(c.handler.method).successCount.Add(1)
+	}
+	advancesQueue := c.responseBytes > 0 && hasSucceeded
 	if advancesQueue {
 		c.budget.responseActivity.beginWrite()
 	}

@@ -40,6 +40,8 @@ type serverConnection struct {
 	// These fields belong to the reading goroutine.
 	reader           frameReader
 	hasLoggedDiscard bool
+	// refusals is for reportLimiterProgress.
+	refusals map[*callLimiter]refusalState
 
 	serverLiveness
 	traffic trafficMeter
