@@ -51,3 +51,5 @@ No store was lost in any run, with up to 16,384 dirty pages. The time goes into 
 **Cost.** Programs that run from a mount get `SIGBUS` when it ends. An exit with dirty pages waits for their commits, in an outage for 27 s. The first and the last readable descriptor of a file each cost two writes to the memfd, and each renewal of a mapped file one.
 
 **Tests.** `exit_test.go` and `stop_test.go` in `fs/mount`, and the script `stopped_mount_stale_mapping`, which with `DIRTY_PAGE_COUNT=8192` is the expected failure.
+
+The scope has no automatic test, because it needs systemd as process 1. It was checked once with the packaged unit, without its dependencies, under systemd 252 in a Linux 6.12 guest: a load blocked after a freeze of the unit's control group, and gave `SIGBUS` after `systemctl kill` and after `systemctl stop`.
