@@ -18,6 +18,16 @@
 
 **A seventh fix** covers a file whose directory is itself a bind mount, which an independent test found. The own rename crossed that mount, and now uses a clone of the root without any (`TestBindMountOnFileInBoundDirectorySurvivesRemoteRename`). That test also found that `df` detached a mount at its temporary name, which now resolves.
 
+**An eighth fix** covers several renames in a row while processes poll the names, which an independent test found. It had three causes:
+
+| Cause | Fix |
+|---|---|
+| Only the last former name was remembered, so a revalidation of an earlier one failed | Every former name is kept while the directory has a mount. Its revalidation gives `EINTR` unless the mount table shows the directory there. |
+| The mount's own move kept an outdated path, and sent the directory to a placeholder | It reads the path again while that or the directory's change time differs |
+| Another lookup moved the node on between the decision and the reply, which then had a new node | That lookup starts again |
+
+On a busy machine, batches of five renames to distinct names lost the mount in 9 of 216 before, and in 0 of 319 afterwards. Between two names they lost it in 22 of 223 before, in 3 of 194 with the first two changes, and in 1 of 627 with all. A build with a trace lost none of 917. Only the first cause has a forced test, `TestLateRevalidationKeepsBindMountThroughSeveralRemoteRenames`.
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
@@ -26,7 +36,7 @@
 - A local removal of the former parent, for a mount that another namespace has made within the last second.
 - T142 after 5 s of that wait, and for callers with thread ID 0. `TestMovedMountPointResolvesWhileFormerParentStaysLocked` is its expected failure.
 - A mount on a file that leaves a directory that is a bind mount, and returns. The first test of the seventh fix showed this, and its cause is not established.
-- Several renames in a row while processes poll their names: 8 of 397 batches in an independent test, for a cause that is not established. That test also lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
+- The 1 of 627 above, whose cause is not established. A suspect is `IsRevalidating`, which gives up after three reads while a signal wakes the thread. An independent test also lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
 - A late revalidation that the mount cannot recognize.
 - Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 

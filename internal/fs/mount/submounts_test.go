@@ -146,6 +146,27 @@ func TestLateRevalidationKeepsBindMountOfRemotelyRenamedDirectory(t *testing.T) 
 	requireContent(t, mounts[0]+"/new/child/marker", []byte("content"))
 }
 
+func TestLateRevalidationKeepsBindMountThroughSeveralRemoteRenames(t *testing.T) {
+	requireKernelStacks(t)
+	mounts, scheduler := startScheduledPair(t)
+	bindMarker(t, mounts[0]+"/old/child", "content")
+	scheduler.beforeLookup.Store(new(func() {
+		for _, names := range [][2]string{{"/old", "/second"}, {"/second", "/third"}, {"/third", "/new"}} {
+			assert.NoError(t, unix.Rename(mounts[1]+names[0], mounts[1]+names[1]))
+			assert.NoError(t, unix.Access(mounts[0]+names[1]+"/child/marker", unix.F_OK))
+		}
+	}))
+	require.ErrorIs(t, unix.Access(mounts[0]+"/old", unix.F_OK), unix.EINTR, "any other error lets the kernel detach the entry")
+	requireContent(t, mounts[0]+"/new/child/marker", []byte("content"))
+	for _, name := range []string{"/old", "/second", "/third"} {
+		require.ErrorIs(t, repeatCall(t, func() error { return unix.Access(mounts[0]+name, unix.F_OK) }), unix.ENOENT)
+		require.NoError(t, unix.Mkdir(mounts[1]+name, 0o755))
+		require.DirExists(t, mounts[0]+name)
+		require.NoError(t, unix.Rmdir(mounts[1]+name))
+		require.ErrorIs(t, unix.Access(mounts[0]+name, unix.F_OK), unix.ENOENT)
+	}
+}
+
 func TestBindMountOnFileSurvivesSeveralAppenders(t *testing.T) {
 	path, source := startMountPair(t)[0]+"/file", t.TempDir()+"/source"
 	writeFile(t, path, nil)

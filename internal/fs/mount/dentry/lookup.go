@@ -63,8 +63,11 @@ func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *N
 	if entry, isServed, err := r.serveDuringMove(ctx, threadID, parent, move, attributes); isServed {
 		return entry, err
 	}
+	var kept *Node
 	if isDefinite(err) {
-		err = cmp.Or(r.submounts.keepSubmounts(ctx, threadID, parent, name, bound, attributes), err)
+		var keepError error
+		kept, keepError = r.submounts.keepSubmounts(ctx, threadID, parent, name, bound, attributes)
+		err = cmp.Or(keepError, err)
 	}
 	if isDefinite(err) && !isNodeOf(bound, attributes) {
 		err = cmp.Or(r.submounts.keepFileMounts(ctx, name, last, attributes), err)
@@ -85,7 +88,13 @@ func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *N
 	if bound != nil && attributes.IsDirectory() {
 		r.prefetchChangedNames(ctx, threadID, bound, name.name)
 	}
-	found := r.chooseNode(threadID, parent, name, bound, attributes)
+	var found *Node
+	if kept != nil && attributes.IsDirectory() {
+		// Another lookup may have moved it on. A new node would detach its mounts.
+		found = r.Nodes.lookUpBound(name, kept)
+	} else {
+		found = r.chooseNode(threadID, parent, name, bound, attributes)
+	}
 	if found == nil {
 		return Entry{}, errRebound
 	}

@@ -202,6 +202,17 @@ func (t *Table) lookUp(name nodeName, previous *Node, inode uint64, isRegular bo
 	return found
 }
 
+// lookUpBound adds a kernel reference to n and returns it, or returns nil if n has left name.
+func (t *Table) lookUpBound(name nodeName, n *Node) *Node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.bindings[name] != n {
+		return nil
+	}
+	n.lookupCount++
+	return n
+}
+
 func (n *Node) hasOtherAppender(threadID uint32) bool {
 	return n.appenderCount.Load() > 0 || (n.appenderThreadID != 0 && n.appenderThreadID != threadID)
 }
@@ -412,12 +423,12 @@ func (t *Table) getPath(n *Node) string {
 	return strings.Join(names, "/")
 }
 
-// rebind moves n to name, unless the kernel has forgotten it or has name below it.
-func (t *Table) rebind(n *Node, name nodeName, recordFormerName func(nodeName)) {
+// rebind moves n to name, unless the kernel has forgotten it or has name below it. It reports whether n has that name.
+func (t *Table) rebind(n *Node, name nodeName, recordFormerName func(nodeName)) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if n.lookupCount == 0 || t.bindings[name] == n || slices.Contains(t.listAncestryLocked(name.parentID), n) {
-		return
+		return t.bindings[name] == n
 	}
 	if t.bindings[n.name] == n {
 		t.recordFormerBindingLocked(n, nil)
@@ -425,4 +436,5 @@ func (t *Table) rebind(n *Node, name nodeName, recordFormerName func(nodeName)) 
 	}
 	recordFormerName(n.name)
 	t.bindLocked(name, n)
+	return true
 }

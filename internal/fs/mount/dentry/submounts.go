@@ -41,7 +41,8 @@ type submountKeeper struct {
 	directories map[uint64]*Node
 	// files is the set of the regular files that have a mount on them.
 	files map[*Node]struct{}
-	// formerNames maps the nodeName from which one of those has been rebound to its *Node. The kernel may have yet to move it.
+	// formerNames maps each nodeName from which one of directories has been rebound to its *Node. The kernel may
+	// have yet to move it, a late reply can move it back, and a revalidation of any of those names can still be queued.
 	formerNames sync.Map
 	// movingNodes is the set of the nodes for which startMove has a call in progress.
 	movingNodes sync.Map
@@ -88,20 +89,16 @@ func (k *submountKeeper) listSubmountEntries() map[nodeName]*Node {
 	return entries
 }
 
-// findDepartedDirectory returns the directory that the kernel still has under name, if the directory has a mount on it or below it.
-func (k *submountKeeper) findDepartedDirectory(name nodeName, bound *Node) *Node {
-	departed := bound
+// findDepartedDirectory returns the last directory under name if there is a mount on it or below it, and whether the kernel still has it there.
+func (k *submountKeeper) findDepartedDirectory(name nodeName, bound *Node) (departed *Node, isAtName bool) {
+	departed = bound
 	if former, isFormer := k.formerNames.Load(name); isFormer && bound == nil {
 		departed = former.(*Node)
 	}
-	if departed == nil || !departed.IsDirectory() {
-		return nil
+	if departed == nil || !departed.IsDirectory() || departed.move.Load() != nil || k.findSubmountDirectory(departed.Inode) != departed {
+		return nil, false
 	}
-	if departed.move.Load() != nil || k.findSubmountDirectory(departed.Inode) != departed || k.listSubmountEntries()[name] != departed {
-		k.formerNames.Delete(name)
-		return nil
-	}
-	return departed
+	return departed, k.listSubmountEntries()[name] == departed
 }
 
 // findSubmountDirectory returns the node of inode if there is a mount on it or below it, and otherwise nil.
@@ -148,6 +145,11 @@ func (k *submountKeeper) updateSubmountsLocked(mayDetach bool) {
 			k.directories[entry.Inode] = entry
 		}
 	}
+	for name, former := range k.formerNames.Range {
+		if k.directories[former.(*Node).Inode] != former {
+			k.formerNames.CompareAndDelete(name, former)
+		}
+	}
 	if mayDetach {
 		k.nextScanTime = startTime.Add(submountScanFactor * time.Since(startTime))
 	}
@@ -158,31 +160,47 @@ func (k *submountKeeper) isBelowPlaceholder(n *Node) bool {
 }
 
 // keepSubmounts precedes the reply to a LOOKUP of name, which had the node bound, and has found attributes or, if attributes are nil, no entry.
-func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) error {
+// It returns the node that the reply must have, or nil.
+func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) (kept *Node, _ error) {
 	if isNodeOf(bound, attributes) {
-		return nil
+		return bound, nil
 	}
-	if departed := k.findDepartedDirectory(name, bound); departed != nil && !isNodeOf(departed, attributes) {
-		paths, err := k.findCurrentPaths(ctx, departed)
-		if isMove := k.IsOwnThread(threadID); err != nil || isMove && k.vacateName(parent, paths) || !isMove && k.moveDirectories(ctx, paths) {
-			// Any other reply would detach the entry that the kernel is revalidating, or resolve the old name.
-			return ErrKeepEntry
+	// Any other reply would detach the entry that the kernel is revalidating, or resolve the old name.
+	if departed, isAtName := k.findDepartedDirectory(name, bound); departed != nil && !isNodeOf(departed, attributes) {
+		if !isAtName && k.Inspector.IsRevalidating(threadID) || isAtName && k.followDirectory(ctx, threadID, parent, departed, attributes != nil) {
+			return nil, ErrKeepEntry
 		}
 	}
 	// A directory without a node has no mount. Its lookup holds the lock of the parent, and must not wait for a scan.
 	if attributes != nil && attributes.IsDirectory() && k.Nodes.HasNode(attributes.Inode) {
 		if moved := k.findSubmountDirectory(attributes.Inode); moved != nil && moved.move.Load() == nil {
 			if k.prepareMove(ctx, k.Nodes.getName(moved), moved) != nil {
-				return ErrKeepEntry
+				return nil, ErrKeepEntry
 			}
-			k.Nodes.rebind(moved, name, func(formerName nodeName) { k.formerNames.Store(formerName, moved) })
+			if k.Nodes.rebind(moved, name, func(formerName nodeName) { k.formerNames.Store(formerName, moved) }) {
+				kept = moved
+			}
 			if !k.IsOwnThread(threadID) {
 				k.startMove(moved, k.Nodes.getPath(moved)) // The caller may itself hold the locks of a rename.
 				k.retryingThreads.Store(threadID, func() bool { return !k.hasEntryAtBoundName(moved) })
 			}
 		}
 	}
-	return nil
+	return kept, nil
+}
+
+// followDirectory serves a LOOKUP of the name in parent that departed has left, and reports whether the kernel's entry will move.
+func (k *submountKeeper) followDirectory(ctx context.Context, threadID uint32, parent, departed *Node, isNameTaken bool) bool {
+	paths, err := k.findCurrentPaths(ctx, departed)
+	switch {
+	case err != nil:
+		return true
+	case !k.IsOwnThread(threadID):
+		return k.moveDirectories(ctx, paths)
+	case isNameTaken:
+		return k.vacateName(parent, paths)
+	}
+	return len(paths) > 0 // The move that makes this lookup has an outdated path, and reads it again.
 }
 
 // WaitBeforeRetry precedes each GETATTR. The kernel repeats a call only once after ESTALE. That begins with a permission
@@ -271,7 +289,7 @@ func (k *submountKeeper) moveDirectory(ctx context.Context, directory *Node, pat
 		}
 		k.Nodes.deleteFormerBinding(directory)
 		currentPath, _ := k.findDirectoryPath(ctx, directory.Inode)
-		return currentPath != path
+		return hasMoved || currentPath != path
 	case <-time.After(moveTimeout): // The caller may hold the lock of a parent.
 		return true
 	}
@@ -297,20 +315,41 @@ func (k *submountKeeper) startMove(directory *Node, path string) <-chan bool {
 		defer k.movingNodes.Delete(directory)
 		ctx, cancel := context.WithTimeout(k.ctx, k.FileSystem.GetCallTimeout())
 		defer cancel()
-		err := k.RunOwnCall(func() error {
-			for {
-				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
-				if err := k.attemptMove(ctx, directory, path); !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.EINTR) || !clock.Sleep(ctx, kernelPollInterval) {
-					return err
-				}
-			}
-		})
+		err := k.runMove(ctx, directory, path)
 		if err != nil {
 			k.Nodes.deleteFormerBinding(directory)
 		}
 		result <- err == nil
 	})
 	return result
+}
+
+// runMove repeats attemptMove while that may have failed because another client has renamed directory again.
+func (k *submountKeeper) runMove(ctx context.Context, directory *Node, path string) error {
+	// Only the change time shows a rename to another name and back.
+	for lastChangeTime := (time.Time{}); ; {
+		err := k.RunOwnCall(func() error {
+			for {
+				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
+				if err := k.attemptMove(ctx, directory, path); !errors.Is(err, unix.ESTALE) || !clock.Sleep(ctx, kernelPollInterval) {
+					return err
+				}
+			}
+		})
+		if err == nil {
+			return nil
+		}
+		attributes, attributesError := k.FileSystem.GetAttributes(ctx, directory.Inode)
+		currentPath, pathError := k.findDirectoryPath(ctx, directory.Inode)
+		if attributesError != nil || pathError != nil {
+			return err
+		}
+		mayBeOutdated := errors.Is(err, unix.EINTR) || currentPath != path || !attributes.ChangeTime.Equal(lastChangeTime)
+		if !mayBeOutdated || !clock.Sleep(ctx, kernelPollInterval) {
+			return err
+		}
+		path, lastChangeTime = currentPath, attributes.ChangeTime
+	}
 }
 
 // attemptMove must be called within RunOwnCall.
