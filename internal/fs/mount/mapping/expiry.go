@@ -49,8 +49,13 @@ func (f *mappedFile) Expire() {
 	defer f.server.tasks.EndTask()
 	f.mutex.Lock()
 	f.expiryCount++
-	hasPages := f.hasPages
+	hasPages, hasMargin, startTime := f.hasPages, f.expiryMargin > 0, clock.Now()
 	f.mutex.Unlock()
+	// The guard repeats a drop that does not end at once, unless the writers wait for a long one.
+	if hasMargin {
+		f.guardEntry.RecordDrop(startTime)
+	}
+	defer f.guardEntry.RecordDrop(startTime)
 	if !hasPages {
 		f.coverSize(unboundedSize)
 		return

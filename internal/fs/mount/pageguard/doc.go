@@ -6,7 +6,7 @@
 //
 //   - At the end of the mount, DisableCaches drops all pages and raises the cached sizes. Each later
 //     access then needs a request, which fails. An orderly exit does that itself, and otherwise the guard.
-//   - While the mount is stopped, RunWatchdog drops the mapped pages whose subscription has expired.
+//   - While the mount is stopped or late with an expiry, RunWatchdog drops the mapped pages whose subscription has expired.
 //
 // The guard answers no request of a stopped mount, so that mount still gets every store, in an ordinary writeback.
 // An invalidation waits for that writeback while it holds the lock of its page, and so does each fault on the page.

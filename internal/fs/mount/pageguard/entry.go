@@ -23,6 +23,8 @@ type Entry struct {
 	// current.deadline is expiry on the guard's clock. written is the content of slot.
 	current, written record
 	expiry           clock.Instant
+	// dropTime is the argument of the last RecordDrop.
+	dropTime clock.Instant
 }
 
 // NewEntry returns the entry of nodeID, or nil if t is nil.
@@ -57,6 +59,23 @@ func (e *Entry) RecordPages(endOffset int64, isWritable bool) {
 	if e != nil {
 		e.applyChange(func() { e.current.endOffset, e.current.isWritable = max(e.current.endOffset, endOffset), isWritable })
 	}
+}
+
+// RecordDrop reports that the guard need not repeat a drop of all pages that the mount has begun at startTime.
+func (e *Entry) RecordDrop(startTime clock.Instant) {
+	if e != nil {
+		e.applyChange(func() {
+			if e.dropTime.Before(startTime) {
+				e.dropTime = startTime
+			}
+		})
+	}
+}
+
+func (e *Entry) hasPendingDrop() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.current.deadline != 0 && e.expiry.Before(clock.Now()) && e.dropTime.Before(e.expiry)
 }
 
 // applyChange runs change under the mutex, and then brings the record up to date.

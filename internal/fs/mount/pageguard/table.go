@@ -57,15 +57,25 @@ func (t *Table) Close() {
 // GetFiles returns the argument of RunWatchdog and DisableCaches.
 func (t *Table) GetFiles() []*os.File { return []*os.File{t.file, t.heartbeatTimer} }
 
-// RunHeartbeat keeps the deadlines current and the guard idle, until ctx ends.
+// RunHeartbeat keeps the deadlines current until ctx ends, and the guard idle while the mount drops its expired pages in time.
+// In an overloaded process, this goroutine can run while those of the expiries wait behind thousands of others.
 func (t *Table) RunHeartbeat(ctx context.Context) {
 	timer := unix.ItimerSpec{Value: unix.NsecToTimespec(heartbeatTimeout.Nanoseconds()), Interval: unix.NsecToTimespec(heartbeatInterval.Nanoseconds())}
 	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, heartbeatInterval) {
-		for entry := range t.mappedEntries.Range {
-			entry.(*Entry).applyChange(func() {})
+		if hasPendingDrop := t.updateDeadlines(); !hasPendingDrop {
+			_ = unix.TimerfdSettime(int(t.heartbeatTimer.Fd()), 0, &timer, nil) // Only wrong arguments fail.
 		}
-		_ = unix.TimerfdSettime(int(t.heartbeatTimer.Fd()), 0, &timer, nil) // Only wrong arguments fail.
 	}
+}
+
+// updateDeadlines reports whether a subscription has expired since the last drop of its pages.
+func (t *Table) updateDeadlines() (hasPendingDrop bool) {
+	for key := range t.mappedEntries.Range {
+		entry := key.(*Entry)
+		entry.applyChange(func() {})
+		hasPendingDrop = hasPendingDrop || entry.hasPendingDrop()
+	}
+	return hasPendingDrop
 }
 
 func (t *Table) allocateSlot() (slot int64) {

@@ -118,6 +118,7 @@ func (c *Cache) startRefresh() {
 func (c *Cache) Expire() {
 	if tasks := c.table.config.Tasks; tasks.BeginTask() {
 		defer tasks.EndTask()
+		defer c.guardEntry.RecordDrop(clock.Now())
 		if c.closeGate(true) && c.table.config.HasMappedPages {
 			c.invalidatePages(0, pagereads.SkipAll)
 		}
