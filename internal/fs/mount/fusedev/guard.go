@@ -36,6 +36,8 @@ const (
 	// refuserCount is the number of threads that fail the requests of one connection.
 	refuserCount   = 4
 	guardNiceValue = -20
+	// guardProcessorCount bounds the threads that the runtime starts for itself. The guard's work is in system calls.
+	guardProcessorCount = 4
 )
 
 // GuardTasks is the work of a guard. Each function gets the devices and the shared files of StartGuard, and may be nil.
@@ -92,7 +94,9 @@ func StartGuard(connections []*Connection, sharedFiles []*os.File) (Guard, error
 		}
 		_, err := output.Read(make([]byte, 1))
 		started <- err
-		_ = command.Wait() // A guard reports no result.
+		if err := command.Wait(); err != nil {
+			connections[0].options.Logger.Error("the guard has ended, so a stop or a kill of this process leaves stale pages; mount again", "error", err)
+		}
 	})
 	if err := <-started; err != nil {
 		return Guard{}, fmt.Errorf("start %s: %w", guardName, err)
@@ -117,6 +121,7 @@ func RunGuardIfRequested(tasks GuardTasks) {
 		return
 	}
 	g := inheritFiles(os.Args[1:])
+	runtime.GOMAXPROCS(guardProcessorCount)
 	// A service manager sends these to all processes of the mount, which may still have to be killed.
 	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGPIPE)
 	ended := make(chan os.Signal, 1)

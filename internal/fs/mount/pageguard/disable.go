@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxFinalThreadCount bounds each kind of invalidation at the end of a mount, where none waits for long.
+	// maxFinalThreadCount bounds the invalidations of single pages at the end of a mount, where none waits for long.
 	maxFinalThreadCount = 64
 	// disabledSize exceeds the size of every file, is a multiple of the page length, and leaves room for the length of a call.
 	disabledSize = 1<<62 + 1<<20
@@ -16,7 +16,7 @@ const (
 // DisableCaches makes each later use of the inodes in files, the result of Table.GetFiles, depend on a request.
 // Every request on devices must fail meanwhile, and afterwards.
 func DisableCaches(devices []fusedev.Device, files []*os.File) {
-	records, drops := readRecords(files[0]), newDropper(devices, maxFinalThreadCount, maxFinalThreadCount)
+	records, drops := readRecords(files[0]), newDropper(devices, maxFinalThreadCount)
 	for _, dropped := range records {
 		drops.startDrop(dropped)
 	}

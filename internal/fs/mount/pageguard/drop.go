@@ -36,9 +36,15 @@ type dropper struct {
 	running                  sync.WaitGroup
 }
 
-func newDropper(devices []fusedev.Device, maxPageThreadCount, maxIntervalThreadCount int) *dropper {
-	return &dropper{devices: devices, pageSlots: make(chan struct{}, maxPageThreadCount), intervalSlots: make(chan struct{}, maxIntervalThreadCount)}
+// newDropper returns a dropper with up to maxPageThreadCount invalidations of single pages, and half as many of intervals. Each
+// of the latter can take a second thread for its checks. So it takes at most a quarter of the available threads.
+func newDropper(devices []fusedev.Device, maxPageThreadCount int) *dropper {
+	pageThreadCount := max(min(maxPageThreadCount, countAvailableThreads(os.DirFS("/"))/8), 2)
+	return &dropper{devices: devices, pageSlots: make(chan struct{}, pageThreadCount), intervalSlots: make(chan struct{}, pageThreadCount/2)}
 }
+
+// isIdle reports whether no invalidation is running.
+func (d *dropper) isIdle() bool { return len(d.pageSlots)+len(d.intervalSlots) == 0 }
 
 // startDrop returns once the invalidation of each page of dropped has begun. d.running counts them.
 func (d *dropper) startDrop(dropped record) {

@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// These bound the threads that wait for one page each, and those whose intervals have been split. Each bound
-	// applies once to the writable files, and once to the others. All of them take a fifth of the smallest default of kernel.pid_max.
-	maxBlockedPageCount     = 2048
-	maxBlockedIntervalCount = 1024
+	// maxBlockedPageCount bounds the threads that wait for one page each, once for the writable files and once for the others.
+	maxBlockedPageCount = 2048
 
 	// The writers wait for a long drop only if it cannot start early, so these estimate the drop of the files without stores.
 	fileDropDuration     = 2 * time.Millisecond
@@ -23,7 +21,7 @@ const (
 func RunWatchdog(devices []fusedev.Device, files []*os.File) {
 	table, heartbeatTimer := files[0], files[1]
 	// Dirty pages that exhaust their threads must not keep the other files cached.
-	writableDrops, otherDrops := newDropper(devices, maxBlockedPageCount, maxBlockedIntervalCount), newDropper(devices, maxBlockedPageCount, maxBlockedIntervalCount)
+	var writableDrops, otherDrops *dropper
 	var dropped map[record]bool
 	var expirationCount [8]byte
 	for {
@@ -43,9 +41,20 @@ func RunWatchdog(devices []fusedev.Device, files []*os.File) {
 				others = append(others, expired)
 			}
 		}
-		go writableDrops.expireInodes(writable)
-		go otherDrops.expireInodes(others)
+		writableDrops, otherDrops = startExpiry(writableDrops, devices, writable), startExpiry(otherDrops, devices, others)
 	}
+}
+
+// startExpiry drops records in the background, and returns the dropper. It replaces a nil or idle one, because the available threads change.
+func startExpiry(drops *dropper, devices []fusedev.Device, records []record) *dropper {
+	if len(records) == 0 {
+		return drops
+	}
+	if drops == nil || drops.isIdle() {
+		drops = newDropper(devices, maxBlockedPageCount)
+	}
+	go drops.expireInodes(records)
+	return drops
 }
 
 func (d *dropper) expireInodes(records []record) {

@@ -2,7 +2,9 @@ package pageguard
 
 import (
 	"log/slog"
+	"os"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +54,25 @@ func TestOnlyFilesWithoutStoresExpireEarly(t *testing.T) {
 	require.Empty(t, selectExpiredRecords(records, deadline-maxEarlyDropDuration-1))
 	require.Equal(t, []record{readOnly}, selectExpiredRecords(records, deadline-1))
 	require.Equal(t, records, selectExpiredRecords(records, deadline))
+}
+
+func TestAvailableThreadsFollowTheTightestLimit(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("RLIMIT_NPROC applies too")
+	}
+	root := fstest.MapFS{}
+	for _, step := range []struct {
+		files         map[string]string
+		expectedCount int
+	}{
+		{map[string]string{"proc/loadavg": "0.1 0.2 0.3 2/768 4321", "proc/sys/kernel/pid_max": "32768"}, 32000},
+		{map[string]string{"proc/self/cgroup": "8:pids:/old\n0::/pod/container", "sys/fs/cgroup/pod/container/pids.max": "max"}, 32000},
+		{map[string]string{"sys/fs/cgroup/pod/pids.max": "1024", "sys/fs/cgroup/pod/pids.current": "24"}, 1000},
+		{map[string]string{"sys/fs/cgroup/pids/old/pids.max": "100", "sys/fs/cgroup/pids/old/pids.current": "60"}, 40},
+	} {
+		for name, content := range step.files {
+			root[name] = &fstest.MapFile{Data: []byte(content + "\n")}
+		}
+		require.Equal(t, step.expectedCount, countAvailableThreads(root))
+	}
 }
