@@ -12,3 +12,5 @@
 
 - One timer for each renewal instant instead of one for each subscription, and a refresh after an expiry that waits for the batched renewal. That would raise the threshold. But 100,000 files would still need 270,000 renewals a second.
 - No subscription for an idle file without pages. Its mapping inode needs none. Its cached size does, because the kernel ends a splice there without a request. The mount could raise that size to the maximum, and subscribe again at the next request. That fails `RWF_APPEND` through a writable descriptor, so it covers only read-only ones.
+
+`open_files_stall_mount.py` is the expected failure of the stall. Its original showed it beside a load average of 100 or more; this port has not been run.

@@ -20,10 +20,36 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
+	"deleted_small_files_keep_space":        "U30",
+	"quota_limit_bypassed":                  "U33",
+	"quota_limit_bypassed TRIGGER=append":   "U33",
+	"quota_limit_bypassed TRIGGER=truncate": "U33",
+	"quota_limit_bypassed TRIGGER=link":     "U34",
+	"quota_unenforced_in_partial_outage":    "U35",
+	"transactions_exhaust_mount_memory":     "U39",
+	"closed_file_refuses_flock":             "U50",
+	"deadlock_across_two_mounts":            "T235",
+	"revoked_mount_reads_snapshot":          "T239",
+	"clone_credential_writes_original":      "T242",
+}
+
+// intermittentBugIDs has the scripts of the same kind whose bug does not show in every run.
+var intermittentBugIDs = map[string]string{
+	// A call or a signal must fall into an interval that the script does not control.
 	"munmap_leaves_remote_mapping_stale":                "T57",
 	"stopped_mount_stale_mapping DIRTY_PAGE_COUNT=8192": "K15",
 	"killed_mount_shortens_committed_write":             "K13",
 	"closed_gate_kill_gives_eperm":                      "T232",
+	// The snapshot must precede the reclamation, which starts about 5 s after the removal.
+	"snapshot_retains_earlier_deletions": "U30",
+	// Four commands must end within 5 s after the mount's start.
+	"retire_ca_cuts_off_running_mount": "U32",
+	// The calls are random, and the bug has shown in one run.
+	"conversion_charges_other_project": "U36",
+	// The load saturates a process only if the machine is slow or busy enough.
+	"open_files_stall_mount":     "U6",
+	"slow_node_keeps_leadership": "T228",
+	"hot_file_reads_fail":        "T229",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
@@ -50,6 +76,12 @@ var fixedBugIDs = map[string]string{
 
 func TestScriptsShowOpenBugs(t *testing.T) {
 	runScripts(t, bugIDs, func(t *testing.T, bugID string, err error) {
+		knownbug.ExpectFailure(t, bugID, func() error { return err })
+	})
+}
+
+func TestScriptsShowIntermittentBugs(t *testing.T) {
+	runScripts(t, intermittentBugIDs, func(t *testing.T, bugID string, err error) {
 		knownbug.ExpectIntermittentFailure(t, bugID, func() error { return err })
 	})
 }

@@ -1,0 +1,64 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
+)
+
+func TestSnapshotEntryInfoNeedsSearchPermission(t *testing.T) {
+	owner, user, directory := setUpTest(t)
+	ctx, catalog, name := t.Context(), openCatalog(t), path.Base(directory)
+	user.SetUser(uint32(os.Geteuid()) + 1)
+	require.NoError(t, owner.WriteFile(ctx, directory+"/file", nil, 0o644))
+	require.NoError(t, owner.Chmod(ctx, directory, 0o744))
+	_, err := catalog.Create(ctx, name)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, catalog.Delete(ctx, name)) }()
+	snapshot, err := user.OpenSnapshot(ctx, name)
+	require.NoError(t, err)
+	_, err = snapshot.Stat(ctx, directory+"/file")
+	require.ErrorIs(t, err, syscall.EACCES)
+	entries, err := snapshot.ReadDir(ctx, directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+
+	knownbug.ExpectFailure(t, "T240", func() error {
+		if _, err := entries[0].Info(); err != nil {
+			require.ErrorIs(t, err, syscall.EACCES)
+			return nil
+		}
+		return errors.New("DirEntry.Info succeeded, expected EACCES")
+	})
+}
+
+func TestSeekToCurrentOffsetContinuesListing(t *testing.T) {
+	writer, reader, directory := setUpTest(t)
+	for _, name := range []string{"/first", "/second"} {
+		require.NoError(t, writer.WriteFile(t.Context(), directory+name, nil, 0o644))
+	}
+	file, err := reader.Open(t.Context(), directory)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, file.Close()) }()
+	_, err = file.ReadDir(1)
+	require.NoError(t, err)
+	_, err = file.Seek(0, io.SeekCurrent)
+	require.NoError(t, err)
+	remainingEntries, err := file.ReadDir(-1)
+	require.NoError(t, err)
+
+	knownbug.ExpectFailure(t, "T240", func() error {
+		if len(remainingEntries) != 1 {
+			return fmt.Errorf("ReadDir returned %v after 1 of 2 entries", remainingEntries)
+		}
+		return nil
+	})
+}
