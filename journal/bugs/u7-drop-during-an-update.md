@@ -10,6 +10,6 @@ By reading, a notification that failed was worse. The copy had the new bytes and
 
 **Rejected.** A retrieval before the reply, with the decision after it. The notification that is in progress may or may not have been applied, and its result can wait for the next page read, which in turn needs the decision. A timeout for the drop's wait was written first. It is not needed, because that wait is only for page locks that the drop needs anyway.
 
-**What remains.** The kernel, or the guard of a stopped mount, can still remove a page between such a writeback and its retrieval. The next sync then fails.
+**What remains.** The kernel, or [the guard of a stopped mount](t251-stop-fails-fsync.md), can still remove a page between such a writeback and its retrieval. The next sync then fails.
 
 **Tests.** `TestExpiryDuringAnUpdateLosesNoStore`, `TestFailedUpdateOfADirtyPageUndoesNoWrite`.

@@ -14,7 +14,7 @@ func (m *Mount) GetExpiryMargin(inode uint64) time.Duration {
 func (m *Mount) CountMappingInodes() int { return m.server.mappings.CountFiles() }
 
 // InterceptPageUpdates makes function precede each notification of an update in place. evictPages drops the
-// clean pages of that file without the knowledge of the mount. An error of function replaces the notification.
+// pages of that file without the knowledge of the mount. An error of function replaces the notification.
 func (m *Mount) InterceptPageUpdates(function func(evictPages func()) error) {
 	mappings := m.server.mappings
 	mappings.InterceptStores(func(nodeID uint64) error {

@@ -106,3 +106,23 @@ func TestSlowUpdateDropsNoPage(t *testing.T) {
 	})
 	requireMapped(t, data, mapping)
 }
+
+// The guard of a stopped mount holds the lock of the page until the reply to its writeback, and then drops it (T251).
+func TestDropByTheGuardDuringAnUpdateFailsNoSync(t *testing.T) {
+	drop := newEvent()
+	file, mapping := startUpdatedFile(t, 1, func(_ *remoteFile, mapping []byte, evictPages func()) error {
+		copyInKernel(t, mapping[1:], []byte("s"))
+		go func() {
+			defer drop.signal()
+			evictPages()
+		}()
+		select {
+		case <-drop.occurred:
+		case <-time.After(unblockedCallDelay):
+		}
+		return nil
+	})
+	file.write(t, []byte("a\x00b\x00c"), 0)
+	drop.wait(t, "drop")
+	requireSyncedPrefix(t, file, mapping, "asb\x00c")
+}

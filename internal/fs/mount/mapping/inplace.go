@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
@@ -36,8 +38,11 @@ type pageUpdate struct {
 	// formerData and formerLength are those of page before the update.
 	formerData   []byte
 	formerLength int
-	// buffer is nil until the notifications start.
-	buffer *storeBuffer
+	// buffer is nil until the notifications start, which threadID sends.
+	buffer   *storeBuffer
+	threadID int
+	// storedRunCount counts the notifications that have succeeded. It needs no mutex.
+	storedRunCount atomic.Int32
 }
 
 // updateInPlace stores the changed bytes of interval in the kernel's pages, whose other bytes keep their stores.
@@ -79,6 +84,8 @@ func (f *mappedFile) storeUpdates(updates []*pageUpdate) error {
 // storeRuns gives the runs of update to the kernel and ends it, unless the kernel reads their page again first.
 // A program can then see the new bytes and replace them at once, and a later notification would undo its store.
 func (f *mappedFile) storeRuns(update *pageUpdate) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	buffer, err := acquireStoreBuffer()
 	if err == nil {
 		defer buffer.release()
@@ -91,13 +98,14 @@ func (f *mappedFile) storeRuns(update *pageUpdate) error {
 	if f.pages.copies[update.offset] != update.page {
 		update.runs = nil // The kernel no longer has the page.
 	} else if err == nil {
-		update.buffer, err = buffer, buffer.setContent(update.page.data)
+		update.buffer, update.threadID, err = buffer, unix.Gettid(), buffer.setContent(update.page.data)
 	}
 	runs := update.runs
 	f.mutex.Unlock()
 	for err == nil && len(runs) > 0 && f.interruptionCount.Load() == 0 {
 		if err = f.storeBytes(update.offset+int64(runs[0].startIndex), buffer.memory[runs[0].startIndex:runs[0].endIndex]); err == nil {
 			runs = runs[1:]
+			update.storedRunCount.Add(1)
 		}
 	}
 	f.mutex.Lock()

@@ -54,10 +54,11 @@ func (c *commit) overlayStores(content []byte, offset int64) bool {
 func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset int64) {
 	retrieved, committed := make(chan struct{}), make(chan struct{})
 	f.mutex.Lock()
-	queued, ambiguousPages := f.queueStoresLocked(credentials, bytes.Clone(data), offset, fromWriteback)
+	data = bytes.Clone(data)
+	queued, ambiguousPages := f.queueStoresLocked(credentials, data, offset, fromWriteback)
 	f.writebacks, f.isSharedMemory = append(f.writebacks, committed), true
 	f.mutex.Unlock()
-	pending := &retrieval{ambiguousPages}
+	pending := &retrieval{pages: ambiguousPages, data: data, offset: offset}
 	finish := func() {
 		queued = append(queued, f.retrieveStores(credentials, pending)...)
 		close(retrieved)
