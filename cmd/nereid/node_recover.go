@@ -78,6 +78,7 @@ func printRecoveryPlan(plan *recovery.Plan) error {
 	table := newTable(os.Stdout)
 	fmt.Fprintln(table, "\nGROUPS\tCONTENT\tNODE\tACTION")
 	var keptCount, codedCount, emptyCount int
+	var hasMetadata, hasSettings bool
 	for _, step := range plan.Steps {
 		action, ranges := "keep this replica", step.Ranges
 		switch {
@@ -94,6 +95,10 @@ func printRecoveryPlan(plan *recovery.Plan) error {
 				codedCount += len(ranges)
 			}
 		}
+		for _, bounds := range step.Ranges {
+			hasMetadata = hasMetadata || wire.GetSpace(bounds.FirstGroup) == wire.SpaceMetadata
+			hasSettings = hasSettings || bounds.ContainsGroup(wire.SnapshotCatalogGroup)
+		}
 		for _, bounds := range ranges {
 			fmt.Fprintf(table, "%016x-%016x\t%s\t%s\t%s\n", bounds.FirstGroup, bounds.LastGroup, describeContent(bounds), plan.Survivors[step.NodeId].Address, action)
 		}
@@ -103,6 +108,12 @@ func printRecoveryPlan(plan *recovery.Plan) error {
 		fmt.Fprintf(table, "Coded ranges among them: %d. Too few fragments survive, so their bytes are unreadable unless lost nodes return with their disks.\n", codedCount)
 	}
 	fmt.Fprintf(table, "Ranges without one: %d. They lose all of their content.\n", emptyCount)
+	if hasMetadata {
+		fmt.Fprintln(table, "Every client gets a new session, and so loses its file locks.")
+	}
+	if hasSettings {
+		fmt.Fprintln(table, "Snapshots, their schedule, quotas and 'acl enable' can be lost or go back. Check them after 'nereid fsck --repair'.")
+	}
 	return table.Flush()
 }
 

@@ -21,8 +21,13 @@ func (f *FileSystem) EnableACLs(ctx context.Context, credentials Credentials) er
 	if !credentials.isAdministrator() {
 		return fmt.Errorf("user %d is not root, and may not enable ACLs: %w", credentials.UserID, syscall.EPERM)
 	}
-	_, err := f.kv.CommitIdempotent(ctx, kvclient.Put(schema.CounterGroup, schema.ACLSettingKey(), &wire.Value{Fields: []int64{1}}))
+	_, err := f.kv.CommitIdempotent(ctx, BuildACLEnabling())
 	return err
+}
+
+// BuildACLEnabling returns the operation of EnableACLs.
+func BuildACLEnabling() *wire.Operation {
+	return kvclient.Put(schema.CounterGroup, schema.ACLSettingKey(), &wire.Value{Fields: []int64{1}})
 }
 
 // AreACLsEnabled reports whether any client has called EnableACLs.

@@ -35,11 +35,6 @@ func (t *SessionTable) ReadEpoch(ctx context.Context) (*wire.Value, error) {
 	return readEpoch(ctx, t.transactor.kv)
 }
 
-// IsSessionLive reports whether sessionID has not ended.
-func (t *SessionTable) IsSessionLive(ctx context.Context, sessionID uint64) (bool, error) {
-	return isSessionLive(ctx, t.transactor.kv, sessionID)
-}
-
 // EndSession ends sessionID if condition holds for its heartbeat key. condition must imply that the key exists.
 func (t *SessionTable) EndSession(ctx context.Context, sessionID uint64, condition *wire.Condition) error {
 	return endSession(ctx, t.transactor.kv, sessionID, condition)

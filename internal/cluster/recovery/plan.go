@@ -11,6 +11,8 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -100,7 +102,13 @@ func (p *Plan) Execute(ctx context.Context) error {
 			return fmt.Errorf("declare the nodes lost at %s: %w", node.Address, err)
 		}
 	}
+	firstMetadataIndex := slices.IndexFunc(p.Steps, func(step *wire.RecoveryStep) bool { return isMetadataStep(step) && len(step.Ranges) > 0 })
 	for index, step := range p.Steps {
+		if index == firstMetadataIndex {
+			if err := p.endSessions(ctx); err != nil {
+				return fmt.Errorf("end the sessions of the clients: %w", err)
+			}
+		}
 		node := p.Survivors[step.NodeId]
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 		_, err := p.operator.Client.Call(stepContext, node.Address, methodRecover, step, nil, nil)
@@ -110,4 +118,14 @@ func (p *Plan) Execute(ctx context.Context) error {
 		p.operator.ReportProgress(node, fmt.Sprintf("completed step %d of %d", index+1, len(p.Steps)))
 	}
 	return nil
+}
+
+func (p *Plan) endSessions(ctx context.Context) error {
+	var addresses []string
+	for _, nodeID := range slices.Sorted(maps.Keys(p.Survivors)) {
+		addresses = append(addresses, p.Survivors[nodeID].Address)
+	}
+	client := kvclient.New(kvclient.Config{RPC: p.operator.Client, SeedAddresses: addresses})
+	defer client.Close()
+	return fs.NewSessionTable(client).EndAllSessions(ctx)
 }

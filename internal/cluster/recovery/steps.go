@@ -181,7 +181,18 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 		otherSteps = append(otherSteps, &wire.RecoveryStep{NodeId: nodeID, Ranges: []*wire.RangeDescriptor{empty}})
 	}
 	assignMergedReplicas(sourceSteps, replicas)
-	return append(sourceSteps, otherSteps...), nil
+	// The metadata comes last, because Plan.Execute ends the sessions in between. No other step shares a group with it.
+	steps := slices.Concat(sourceSteps, otherSteps)
+	metadataSteps := slices.DeleteFunc(slices.Clone(steps), func(step *wire.RecoveryStep) bool { return !isMetadataStep(step) })
+	return append(slices.DeleteFunc(steps, isMetadataStep), metadataSteps...), nil
+}
+
+func isMetadataStep(step *wire.RecoveryStep) bool {
+	descriptor := step.Source
+	if descriptor == nil {
+		descriptor = step.Ranges[0]
+	}
+	return wire.GetSpace(descriptor.FirstGroup) == wire.SpaceMetadata
 }
 
 // buildRanges returns the new ranges by their source. Ranges without a surviving replica have the key nil.

@@ -58,6 +58,8 @@ type checker struct {
 	incompleteGroups []groupSummary
 	// sources has the files with chunks. inodeMutex guards it.
 	sources map[uint64]*sourceSet
+	// system is filled in every check, but only that of the live filesystem uses it. inodeMutex guards it.
+	system systemDependencies
 	// cycleMembers holds one directory of each cycle.
 	cycleMembers []*inodeRecord
 	// unreadableInodes holds the files whose bytes are reported.
@@ -121,6 +123,9 @@ func checkSnapshot(ctx context.Context, config Config, finish func(context.Conte
 	}
 	if err := c.checkTree(ctx); err != nil {
 		return nil, err
+	}
+	if err := c.checkSystemDependencies(ctx); err != nil {
+		return nil, fmt.Errorf("check the locks and the settings: %w", err)
 	}
 	if err := c.checkCounters(ctx); err != nil {
 		return nil, err

@@ -8,7 +8,8 @@
 //     header agrees with its extents. Read every byte that an extent references.
 //  3. Read the entries of each directory, and check them against the inodes.
 //  4. Check link counts, and that every named directory descends from the root.
-//  5. Compare the usage counters with the stat keys, at the leader of each range.
+//  5. Compare the usage counters with the stat keys, at the leader of each range,
+//     and the locks and the ACLs with the sessions and the setting.
 //
 // A snapshot does not keep the bytes of files. Step 2 therefore reads the current
 // bytes of the intervals that the snapshot lists. Bytes that were overwritten in

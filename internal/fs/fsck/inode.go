@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -44,6 +45,7 @@ func (r *inodeRecord) isDirectory() bool { return r.fileType == syscall.S_IFDIR 
 type groupSummary struct {
 	inode                   uint64
 	access, stat            *wire.Value
+	lockSessionIDs          []uint64
 	hasOrphanRecord         bool
 	entryCount, extentCount int64
 	// endOffset is the end offset of the last extent.
@@ -60,6 +62,8 @@ func (g *groupSummary) addRow(row *wire.Row) {
 		g.stat = row.Value
 	case bytes.Equal(row.Key, schema.OrphanKey()):
 		g.hasOrphanRecord = true
+	case bytes.Equal(row.Key, schema.LockTableKey()):
+		g.lockSessionIDs = fs.ListLockSessions(row.Value)
 	case isEntry(row):
 		g.entryCount++
 	case bytes.HasPrefix(row.Key, wire.ExtentPrefix(schema.StatKey())):
@@ -79,6 +83,7 @@ func (c *checker) checkInodes(ctx context.Context) error {
 		scanErr := c.scanGroups(scanContext, firstGroup, lastGroup, func(group groupSummary) {
 			if record, isComplete := c.checkGroup(group); isComplete {
 				c.checkAccount(group, &record)
+				c.recordSystemDependencies(group, record)
 				records = append(records, record)
 			}
 			if group.stat != nil {

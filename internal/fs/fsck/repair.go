@@ -42,6 +42,9 @@ func Repair(ctx context.Context, client *kvclient.Client, onRepair func(descript
 			if err := r.repairTree(ctx); err != nil || r.repairCount > 0 {
 				return err
 			}
+			if err := r.repairSystemDependencies(ctx); err != nil {
+				return err
+			}
 			if err := r.repairAccounting(ctx); err != nil || r.repairCount > 0 {
 				return err
 			}

@@ -28,6 +28,8 @@ const (
 	KindDirectoryCycle   Kind = "directory cycle"
 	KindWrongUsage       Kind = "wrong usage"
 	KindWrongProject     Kind = "wrong project"
+	KindLostSetting      Kind = "lost setting"
+	KindAbandonedLock    Kind = "abandoned lock"
 )
 
 // Problem is one piece of damage.

@@ -20,9 +20,10 @@ type accounting struct {
 	// hasQuota and awaitsConversion hold the directories with a schema.QuotaKey and a schema.ConversionKey.
 	hasQuota, awaitsConversion map[uint64]bool
 
-	// checker.inodeMutex guards the next three fields, which hold the damage.
+	// checker.inodeMutex guards the next four fields, which hold the damage.
 	miscountedInodes       []uint64
 	projectsWithoutQuota   []uint64
+	quotasWithoutProject   []uint64
 	unconvertedDirectories map[uint64]bool
 	hasWrongCounters       bool
 }
@@ -73,6 +74,10 @@ func (c *checker) checkAccount(group groupSummary, record *inodeRecord) {
 		c.reportProblem(KindWrongProject, group.inode, "it is the root of a project, but its quota has been lost")
 		a.projectsWithoutQuota = append(a.projectsWithoutQuota, group.inode)
 	}
+	if record.project != group.inode && record.parent != 0 && a.hasQuota[group.inode] {
+		c.reportProblem(KindWrongProject, group.inode, "it has a quota, but is not the root of a project, so that quota limits nothing")
+		a.quotasWithoutProject = append(a.quotasWithoutProject, group.inode)
+	}
 }
 
 // checkEntryProject requires c.inodeMutex.
@@ -109,6 +114,11 @@ func (r *repairer) repairAccounting(ctx context.Context) error {
 			kvclient.Put(wire.QuotaGroup, schema.QuotaKey(project), &wire.Value{}).WithConditions(kvclient.IsAbsent()),
 			kvclient.Check(project, schema.AccessKey(), kvclient.FieldEquals(schema.AccessFieldProject, int64(project))),
 		); err != nil {
+			return err
+		}
+	}
+	for _, directory := range a.quotasWithoutProject {
+		if err := r.recordRepair(fmt.Sprintf("made directory %#x the root of the project of its quota", directory), projects.SetQuota(ctx, directory, func(*wire.Quota) {})); err != nil {
 			return err
 		}
 	}

@@ -188,7 +188,12 @@ func (m *SessionMonitor) newRemovalHandler() *handler {
 		matchRow: func(row *wire.Row) (subject, bool) {
 			return subject{inode: schema.ParseTrailingID(row.Key)}, isEndedSessionRow(row)
 		},
-		handleRows: func(ctx context.Context, sessionID uint64, _ []*wire.Row) error {
+		handleRows: func(ctx context.Context, sessionID uint64, rows []*wire.Row) error {
+			if rows[0].Value.GetField(schema.EndedSessionFieldHasSuccessor) != 0 {
+				if err := m.sessions.WaitForSuccessor(ctx, sessionID); err != nil {
+					return err
+				}
+			}
 			return m.sessions.RemoveEndedSession(ctx, sessionID)
 		},
 	}

@@ -87,9 +87,9 @@ func (r *Reclaimer) ReclaimOrphan(ctx context.Context, inode uint64, orphan *wir
 		err = r.deleteDeadInode(ctx, inode)
 	case isPinned:
 		sessionID := schema.ParseTrailingID(results[1].Rows[0].Key)
-		if isLive, err := r.sessions.IsSessionLive(ctx, sessionID); err != nil {
+		if isInUse, err := r.sessions.IsPinInUse(ctx, sessionID, inode); err != nil {
 			return err
-		} else if !isLive {
+		} else if !isInUse {
 			return r.sessions.ReleasePin(ctx, sessionID, inode) // The index of the session may lack it; see addPin in package fs.
 		}
 		// The release of that pin marks the record again.

@@ -93,6 +93,9 @@ func PinIndexKey(sessionID, inode uint64) []byte {
 	return binary.BigEndian.AppendUint64(PinIndexPrefix(sessionID), inode)
 }
 
+// EndedSessionFieldHasSuccessor is 1 if a recovery has ended the session, so its client probably runs, and pins its open files again.
+const EndedSessionFieldHasSuccessor = 0
+
 // EndedSessionKey returns the key that asks maintenance to release the pins and locks of sessionID.
 func EndedSessionKey(sessionID uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{'x'}, sessionID)
