@@ -10,4 +10,4 @@
 
 **What remains.** The retrieval still follows the reply if the program stores to the same bytes as the other mount, or if the kernel took the writeback before a notification that has since ended. A stop before that retrieval fails the next sync.
 
-**Test.** `TestDropByTheGuardDuringAnUpdateFailsNoSync`.
+**Test.** `TestDropByTheGuardDuringAnUpdateFailsNoSync`. `TestDropByTheGuardKeepsAStoreThatRevertsAnUpdate` is an expected failure.
