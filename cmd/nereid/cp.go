@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -111,24 +112,48 @@ func copyFile(ctx context.Context, options copyOptions, cluster *client.Client, 
 		defer func() { _ = bar.Exit() }()
 		writer = io.MultiWriter(output, progressWriter{bar})
 	}
+	mountedInput, isLocal := input.(*os.File)
+	isInMount := isLocal && info.Mode().IsRegular() && mountedpath.IsInMount(fmt.Sprint("/proc/self/fd/", mountedInput.Fd()))
+	var digest maphash.Hash
+	if isInMount {
+		writer = io.MultiWriter(writer, &digest)
+	}
 	if err := copyStream(writer, input); err != nil {
 		return err
 	}
-	if !source.isCluster && info.Mode().IsRegular() && mountedpath.IsInMount(fmt.Sprint("/proc/self/fd/", input.(*os.File).Fd())) {
-		if err := checkUnchanged(input, info); err != nil {
+	if isInMount {
+		if err := checkOneVersion(mountedInput, info, &digest); err != nil {
 			return fmt.Errorf("%s: %w", source, err)
 		}
 	}
 	return output.Commit()
 }
 
-// checkUnchanged fails unless all reads of input since initial have seen one version. Each change of a file in a mount raises its ctime.
-func checkUnchanged(input fs.File, initial fs.FileInfo) error {
-	latest, err := input.Stat()
-	if err == nil && (latest.Size() != initial.Size() || latest.Sys().(*syscall.Stat_t).Ctim != initial.Sys().(*syscall.Stat_t).Ctim) {
-		return fmt.Errorf("the file changed during the copy: repeat it, or name the source as %s/PATH, which reads one snapshot", clusterPrefix)
+// checkOneVersion fails unless the bytes of digest, which were read from input after initial, are one version of it.
+//
+// Each change of a file in a mount raises its ctime, also a change of its names. An equal
+// modification time proves nothing, because a writer can restore it, so the file is then read again.
+func checkOneVersion(input *os.File, initial fs.FileInfo, digest *maphash.Hash) error {
+	const maxRereadCount = 3
+	expectedSum := digest.Sum64()
+	for rereadCount := 0; digest.Sum64() == expectedSum; rereadCount++ {
+		latest, err := input.Stat()
+		if err != nil {
+			return err
+		} else if latest.Size() != initial.Size() || !latest.ModTime().Equal(initial.ModTime()) {
+			break
+		} else if latest.Sys().(*syscall.Stat_t).Ctim == initial.Sys().(*syscall.Stat_t).Ctim {
+			return nil
+		} else if rereadCount == maxRereadCount {
+			break
+		}
+		initial = latest
+		digest.Reset()
+		if err := copyStream(digest, io.NewSectionReader(input, 0, latest.Size())); err != nil {
+			return err
+		}
 	}
-	return err
+	return fmt.Errorf("the file changed during the copy: repeat it, or name the source as %s/PATH, which reads one snapshot", clusterPrefix)
 }
 
 func (l location) openFile(ctx context.Context, cluster *client.Client) (fs.File, error) {

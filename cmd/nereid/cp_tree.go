@@ -33,15 +33,16 @@ type treeCopyOptions struct {
 func (o *treeCopyOptions) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVarP(&o.isRecursive, "recursive", "r", false, "copy a tree, with its owners, modes, times, links, holes and extended attributes")
 	flags.IntVar(&o.JobCount, "jobs", defaultCopyJobCount, "with -r, the `number` of files to copy at once")
-	flags.BoolVarP(&o.KeepsNewer, "update", "u", false, "with -r, keep each destination file that is newer than its source")
+	flags.BoolVarP(&o.KeepsNewer, "update", "u", false, "with -r, change only older files, and none from a snapshot of the destination")
 	flags.StringVar(&o.shard, "shard", "1/1", "with -r, copy only part `I/N` of the files, so that N machines share the copy")
 	flags.BoolVar(&o.Verifies, "verify", false, "with -r, compare the bytes of every file with its source, and copy those again that differ")
+	flags.BoolVar(&o.OmitsImmutableFlag, "omit-immutable", false, "with -r, ignore the immutable flag")
 	flags.StringArrayVar(&o.OmittedXattrs, "omit-xattr", nil, "with -r, ignore the extended attributes that match `PATTERN`, such as 'system.*'; repeatable")
 }
 
 // parseFlags completes Options.
 func (o *treeCopyOptions) parseFlags(flags *pflag.FlagSet) error {
-	for _, name := range []string{"jobs", "update", "shard", "verify", "omit-xattr"} {
+	for _, name := range []string{"jobs", "update", "shard", "verify", "omit-immutable", "omit-xattr"} {
 		if flags.Changed(name) && !o.isRecursive {
 			return fmt.Errorf("--%s needs -r", name)
 		}

@@ -6,6 +6,6 @@
 
 **Fix.** The size and the ctime of the open file must be equal before the first read and after the last. The modification time would not do, because a writer can set it back.
 
-**Cost.** A `chmod` or a rename of the source fails the copy too, and so does each append. `nereid:/PATH` has neither limit.
+**Cost.** Each append fails the copy too, unlike with `nereid:/PATH`. So did a rename, until [T261](t261-copy-fails-at-rename-of-source.md).
 
 **Test.** `TestCommandsBesideOtherUsers/changing`.

@@ -10,6 +10,6 @@
 
 **What failed.** With only that classification, the copy ended after 75 s with 4 jobs, because the calls that wait for the kernel's lock of a directory time out one after another. They now wait in the process, and the copy ends after 25 s. A process ID in the temporary name would say nothing about a copy on another machine.
 
-**Cost.** Two more commits for each file of 1 MiB or more that is copied into a mount. One file of a mount that gives `EIO` ends the copy.
+**Cost.** Two more commits for each file of 1 MiB or more that is copied into a mount. A failed read of bytes can be one damaged chunk, so it fails only its path, and an outage of the source can take a second timeout.
 
 **Test.** `TestCommandsBesideOtherUsers/signals`, `TestConcurrentCopyIntoOneDirectory` and `TestOutageOfAMountEndsACopy`.

@@ -25,7 +25,7 @@ func (c Cluster) OpenSource(ctx context.Context, path string) (Location, error) 
 		return Location{}, err
 	}
 	// The methods that take an entry need only its inode.
-	location := c.newLocation(path, 0, "")
+	location := c.newLocation(path, snapshot, attributes, 0, "")
 	location.resolved = &entry{Attributes: attributes}
 	if snapshot != nil {
 		location.parent = snapshotDirectory{snapshot: snapshot, credentials: c.Credentials}
@@ -45,24 +45,55 @@ func (c Cluster) OpenDestination(ctx context.Context, path string) (Location, er
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return Location{}, err
 	case err == nil && attributes.IsDirectory():
-		return c.newLocation(path, attributes.Inode, "."), nil
+		return c.newLocation(path, nil, attributes, attributes.Inode, "."), nil
 	}
 	parent, name, err := c.FileSystem.ResolveParent(ctx, c.Credentials, path)
-	return c.newLocation(path, parent, name), err
+	return c.newLocation(path, nil, attributes, parent, name), err
 }
 
-func (c Cluster) newLocation(locationPath string, parent uint64, name string) Location {
-	return Location{parent: liveDirectory{c, parent}, name: name, path: path.Clean(locationPath), getAncestorOrigin: func(ctx context.Context, level int) (fs.Origin, error) {
-		ancestorPath := locationPath
-		if level > 0 {
-			ancestorPath = path.Join(locationPath, strings.Repeat("../", level))
+// newLocation takes the result of the resolution of locationPath. attributes is nil if that is absent.
+func (c Cluster) newLocation(locationPath string, snapshot *fs.Snapshot, attributes *fs.Attributes, parent uint64, name string) Location {
+	return Location{parent: liveDirectory{c, parent}, name: name, path: path.Clean(locationPath), walkAncestors: func() func(context.Context) (ancestor, error) {
+		current, isStarted := attributes, false
+		directoryPath, baseName := path.Split(strings.TrimRight(locationPath, "/"))
+		return func(ctx context.Context) (next ancestor, err error) {
+			switch {
+			case !isStarted:
+				isStarted = true
+			case current == nil || !current.IsDirectory():
+				_, current, err = c.FileSystem.ResolveSnapshotPath(ctx, c.Credentials, directoryPath+".", true)
+			case current.Inode == fs.RootInode:
+				return next, nil
+			case snapshot != nil:
+				current, err = snapshot.GetAttributes(ctx, current.Parent)
+			default:
+				current, err = c.FileSystem.GetAttributes(ctx, current.Parent)
+			}
+			if next.findName = newNameFunction(baseName); err != nil || current == nil {
+				return next, err
+			}
+			if next.origin, next.attributes = current.GetOrigin(snapshot != nil), current; current.IsDirectory() {
+				next.findName = func(ctx context.Context) (string, error) { return c.findDirectoryName(ctx, snapshot, next.attributes) }
+			}
+			return next, nil
 		}
-		snapshot, attributes, err := c.FileSystem.ResolveSnapshotPath(ctx, c.Credentials, ancestorPath, true)
-		if err != nil {
-			return fs.Origin{}, err
-		}
-		return attributes.GetOrigin(snapshot != nil), nil
 	}}
+}
+
+// findDirectoryName does not depend on the symbolic links of the path that has led to directory. The name of the root is empty.
+func (c Cluster) findDirectoryName(ctx context.Context, snapshot *fs.Snapshot, directory *fs.Attributes) (string, error) {
+	if directory.Inode == fs.RootInode {
+		return "", nil
+	} else if snapshot == nil {
+		return c.FileSystem.FindPathBelow(ctx, directory.Parent, directory.Inode)
+	}
+	siblings, err := snapshot.ListEntries(ctx, directory.Parent)
+	for _, sibling := range siblings {
+		if sibling.Inode == directory.Inode {
+			return sibling.Name, nil
+		}
+	}
+	return "", err
 }
 
 // metadataReader is what fs.FileSystem and fs.Snapshot share.

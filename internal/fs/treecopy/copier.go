@@ -30,6 +30,8 @@ type Options struct {
 	KeepsNewer bool
 	// Verifies compares the bytes of each file with its source, also the bytes of a file that seems complete.
 	Verifies bool
+	// OmitsImmutableFlag neither copies nor compares the immutable flag.
+	OmitsImmutableFlag bool
 	// OmittedXattrs holds patterns of path.Match.
 	OmittedXattrs []string
 	// ReportFailure receives the path relative to the source. It is called concurrently.
@@ -100,12 +102,13 @@ func Copy(ctx context.Context, source, destination Location, options Options, pr
 	if err := c.copyRoot(ctx, destination); err != nil {
 		return err
 	}
+	c.reportSplitLinks(ctx)
 	c.setDeferredFlags(ctx)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	if c.isSourceInMount && c.sourceOrigin.IsInSnapshot { // A listing omits the names that the deletion of the snapshot has removed.
-		if _, err := source.getAncestorOrigin(ctx, 0); err != nil {
+		if _, err := getOrigin(ctx, source.parent, c.root.source); err != nil {
 			return fmt.Errorf("check that the snapshot still exists: %w", err)
 		}
 	}
@@ -133,8 +136,8 @@ func (c *copier) inspectRoots(ctx context.Context, source, destination Location)
 		}
 		c.isDestinationInMount, local.isMountDestination = origin.Inode != 0, origin.Inode != 0
 	}
-	if c.KeepsNewer {
-		c.root.isRestore, err = source.isSnapshotOf(ctx, destination)
+	if c.KeepsNewer && c.sourceOrigin.IsInSnapshot {
+		c.root.isRestore, c.root.restriction, err = compareAncestors(ctx, source, destination)
 	}
 	return err
 }
@@ -187,6 +190,8 @@ type task struct {
 	restriction *restriction
 	// changedNames gets name instead of a failure if the destination has changed since its listing. It is nil in the last attempt.
 	changedNames *nameList
+	// hasFailedName belongs to the directory. It is nil at the root.
+	hasFailedName *atomic.Bool
 }
 
 // targetName is a name in a destination directory.
@@ -225,7 +230,9 @@ func (c *copier) recordResult(ctx context.Context, t task, err error) {
 		t.changedNames.addName(t.name)
 		return
 	}
-	c.progress.FailedCount.Add(1)
+	if c.progress.FailedCount.Add(1); t.hasFailedName != nil {
+		t.hasFailedName.Store(true)
+	}
 	if c.endsCopy(err) {
 		c.abort(fmt.Errorf("stopped at %q: %w", t.path, err))
 	} else {

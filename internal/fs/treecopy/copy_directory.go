@@ -53,11 +53,14 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 		return c.updateEntries(ctx, t, isSameDirectory)
 	}
 	t.restriction = nil // expected has it.
-	failedCount := c.progress.FailedCount.Load()
+	var hasFailedName atomic.Bool
 	if err := restrictDirectory(ctx, t); err != nil {
 		return fmt.Errorf("restrict the destination to the readers of the source: %w", err)
 	}
-	if err := c.copyEntries(ctx, t, func(mode uint32) uint32 { return mode | syscall.S_IRWXU }); err != nil {
+	if err := c.copyEntries(ctx, t, &hasFailedName, func(mode uint32) uint32 { return mode | syscall.S_IRWXU }); err != nil {
+		return err
+	}
+	if err := c.checkDirectoryFlag(ctx, t, expected, hasFailedName.Load()); err != nil {
 		return err
 	}
 	expected.isShared = c.ShardCount > 1
@@ -69,7 +72,7 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	if err != nil {
 		return err
 	}
-	return c.copyDirectoryFlag(ctx, t, expected, c.progress.FailedCount.Load() > failedCount)
+	return c.applyFlag(ctx, t, expected.IsImmutable)
 }
 
 // updateEntries is copyEntries for a directory that keeps its metadata.
@@ -85,7 +88,7 @@ func (c *copier) updateEntries(ctx context.Context, t task, isSameDirectory bool
 		}
 	}
 	var addedBits atomic.Uint32
-	err := c.copyEntries(ctx, t, func(mode uint32) uint32 {
+	err := c.copyEntries(ctx, t, nil, func(mode uint32) uint32 {
 		addedBits.Or(syscall.S_IRWXU &^ mode)
 		return mode | syscall.S_IRWXU
 	})
@@ -118,13 +121,16 @@ func (c *copier) isDestinationRoot(t task) bool {
 }
 
 // copyEntries returns when the tree below the directory of t is complete. A read-only directory gets the mode of computeWritableMode.
-func (c *copier) copyEntries(ctx context.Context, t task, computeWritableMode func(mode uint32) uint32) error {
+func (c *copier) copyEntries(ctx context.Context, t task, hasFailedName *atomic.Bool, computeWritableMode func(mode uint32) uint32) error {
 	listed, err := listDirectories(ctx, t)
 	if err != nil {
 		return err
 	}
 	defer listed.close()
-	parent := targetName{unlockParent: func() error { return changeMode(ctx, t, computeWritableMode) }}
+	var parent targetName
+	if !c.KeepsNewer || t.existing.Mode&syscall.S_ISGID == 0 || maySetGroupIDBit(t.existing.GroupID) { // Otherwise the bit could not return.
+		parent.unlockParent = func() error { return changeMode(ctx, t, computeWritableMode) }
+	}
 	err = parent.changeParent(func() error {
 		return listed.destination.removeTemporaryFiles(listed.existingEntries, listed.sourceEntries)
 	})
@@ -140,7 +146,7 @@ func (c *copier) copyEntries(ctx context.Context, t task, computeWritableMode fu
 		var changed nameList
 		for _, name := range names {
 			child := listed.newTask(t, name)
-			if child.unlockParent = parent.unlockParent; attemptCount < maxNameAttemptCount {
+			if child.unlockParent, child.hasFailedName = parent.unlockParent, hasFailedName; attemptCount < maxNameAttemptCount {
 				child.changedNames = &changed
 			}
 			if attemptCount > 1 && hasCollision(ctx, child) {

@@ -45,6 +45,9 @@ func (c *copier) skipName(ctx context.Context, t task) error {
 		if err := c.verifyContent(ctx, t, t.existing); err != nil {
 			return fmt.Errorf("verify a file that --update keeps: %w", err)
 		}
+		if err := c.recordKeptCopy(ctx, t); err != nil {
+			return err
+		}
 	}
 	c.progress.SkippedCount.Add(1)
 	return nil
@@ -108,7 +111,7 @@ func (c *copier) copyInode(ctx context.Context, t task) (created *entry, _ error
 func (c *copier) readExpectedMetadata(ctx context.Context, t task) (metadata, error) {
 	expected, err := c.filter.readMetadata(ctx, t.sourceParent, t.source)
 	if err == nil {
-		expected.Mode = t.restriction.restrictMode(t.source)
+		expected.Mode, expected.IsImmutable = t.restriction.restrictMode(t.source), expected.IsImmutable && !c.OmitsImmutableFlag
 	}
 	return expected, markSourceError(err)
 }
@@ -158,7 +161,7 @@ func (c *copier) isEarlierCopy(ctx context.Context, t task, expected metadata) (
 
 func (c *copier) copyContent(ctx context.Context, t task, source file, write writeFunction) error {
 	var writeErr error
-	err := visitData(ctx, source, t.source.Size, func(data []byte, offset int64) error {
+	err := visitData(ctx, markedSourceFile{source}, t.source.Size, func(data []byte, offset int64) error {
 		c.progress.CopiedBytes.Add(int64(len(data)))
 		writeErr = write(data, offset)
 		return writeErr
@@ -185,7 +188,14 @@ func checkSourceUnchanged(ctx context.Context, t task) error {
 }
 
 func (c *copier) verifyContent(ctx context.Context, t task, copied *entry) error {
-	if !c.Verifies || !copied.IsRegular() {
+	if !c.Verifies {
+		return nil
+	}
+	return compareWithSource(ctx, t, copied)
+}
+
+func compareWithSource(ctx context.Context, t task, copied *entry) error {
+	if !copied.IsRegular() {
 		return nil
 	}
 	source, err := t.sourceParent.openFile(ctx, t.source)

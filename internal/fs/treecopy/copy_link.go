@@ -47,13 +47,21 @@ func (c *copier) copyLinkedName(ctx context.Context, t task) (err error) {
 	switch {
 	case first.entry == nil:
 		first.entry, err = c.copyInode(ctx, t)
-		first.path = t.path
+		if first.path = t.path; err == nil && c.KeepsNewer {
+			c.survey.createdFiles.Store(t.source.getSourceID(), first.entry.getFileID())
+		}
 	case t.existing != nil && t.existing.getFileID() == first.entry.getFileID():
 		c.progress.SkippedCount.Add(1)
 	case t.restriction.restrictMode(first.entry) != first.entry.Mode: // The link would expose the file.
 		_, err = c.copyInode(ctx, t)
 	default:
-		err = c.linkName(ctx, t, first)
+		// A survivor can have become immutable, or belong to another project or user. The name must return all the same.
+		if err = c.linkName(ctx, t, first); t.isRestore && (errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EXDEV) || errors.Is(err, syscall.EMLINK)) {
+			var created *entry
+			if created, err = c.copyInode(ctx, t); err == nil {
+				first.entry, first.path = created, t.path
+			}
+		}
 	}
 	if err == nil {
 		if first.linkedCount++; first.linkedCount == t.source.LinkCount {

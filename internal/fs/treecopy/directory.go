@@ -115,10 +115,22 @@ type Location struct {
 	// resolved, if not nil, spares the lookup of name.
 	resolved *entry
 	isLocal  bool
-	// path is absolute, and supplies the names of the ancestors.
-	path string
-	// getAncestorOrigin describes the location itself at level 0, its directory at level 1, and so on.
-	getAncestorOrigin func(ctx context.Context, level int) (fs.Origin, error)
+	// walkAncestors returns a function that yields the location itself, then its directory, and so on. The zero value stands for one that is absent or unknown.
+	walkAncestors func() func(context.Context) (ancestor, error)
+	// path is absolute. boundPath is the path in the cluster of a location in a bind mount, and otherwise empty.
+	path, boundPath string
+}
+
+// ancestor is a location or a directory above it.
+type ancestor struct {
+	origin     fs.Origin
+	attributes *fs.Attributes
+	// findName can list a directory.
+	findName func(context.Context) (string, error)
+}
+
+func newNameFunction(name string) func(context.Context) (string, error) {
+	return func(context.Context) (string, error) { return name, nil }
 }
 
 // IsDirectory reports whether the location is an existing directory.

@@ -22,12 +22,20 @@ func markSourceError(err error) error {
 	return sourceError{err}
 }
 
+// readError marks a failed read of the bytes of a source, which can be a damaged chunk. In an outage, the next call for metadata fails too.
+type readError struct{ error }
+
+func (e readError) Unwrap() error { return e.error }
+
 // markedSourceFile marks the errors of the reads of a source.
 type markedSourceFile struct{ file }
 
 func (f markedSourceFile) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
 	length, err := f.file.ReadAt(ctx, destination, offset)
-	return length, markSourceError(err)
+	if err != nil {
+		err = sourceError{readError{err}}
+	}
+	return length, err
 }
 
 // isMountOutage reports the errors with which a mount fails every call, once it is cut off or dead.
@@ -42,6 +50,8 @@ func (c *copier) endsCopy(err error) bool {
 		return true
 	case errors.Is(err, kvclient.ErrUnavailable), errors.Is(err, kvclient.ErrNamedSnapshotDeleted):
 		return true
+	case errors.As(err, &readError{}) && errors.Is(err, syscall.EIO):
+		return false
 	case errors.As(err, &sourceError{}): // Only the deletion of a snapshot makes one of its inodes stale.
 		return c.isSourceInMount && (isMountOutage(err) || c.sourceOrigin.IsInSnapshot && (errno == syscall.ESTALE || errno == syscall.ENOENT))
 	default:

@@ -15,22 +15,28 @@ func (c *copier) copyFileFlag(ctx context.Context, t task, copied *entry, expect
 		c.immutableFiles.Store(t.path, copied)
 		return nil
 	}
-	return applyFlag(ctx, t, expected.IsImmutable, nil)
+	return c.applyFlag(ctx, t, expected.IsImmutable)
 }
 
-// copyDirectoryFlag leaves a directory mutable that this copy, another shard or a repeated copy may still have to change.
-func (c *copier) copyDirectoryFlag(ctx context.Context, t task, expected metadata, hasFailures bool) error {
-	var obstacle error
-	if c.ShardCount > 1 {
-		obstacle = errors.New("other shards may be incomplete, so repeat the copy without --shard")
-	} else if hasFailures {
-		obstacle = errors.New("other paths have failed")
+// checkDirectoryFlag fails for an immutable directory that another shard or a repeated copy may still
+// have to change. It must then stay incomplete, or a repetition with Options.KeepsNewer would omit its flag.
+func (c *copier) checkDirectoryFlag(ctx context.Context, t task, expected metadata, hasFailedName bool) error {
+	if !expected.IsImmutable || c.ShardCount == 1 && !hasFailedName {
+		return nil
 	}
-	return applyFlag(ctx, t, expected.IsImmutable, obstacle)
+	if origin, err := getOrigin(ctx, t.destinationParent, t.existing); err != nil || origin.IsImmutable {
+		return err
+	} else if hasFailedName {
+		return errors.New("the immutable directory stays incomplete, because an entry has failed")
+	}
+	return errors.New("the immutable directory stays incomplete for the other shards, so repeat the copy without --shard")
 }
 
-// applyFlag never clears the flag of t.existing. It fails with obstacle, unless that is nil, instead of setting it.
-func applyFlag(ctx context.Context, t task, isImmutable bool, obstacle error) error {
+// applyFlag never clears the flag of t.existing.
+func (c *copier) applyFlag(ctx context.Context, t task, isImmutable bool) error {
+	if c.OmitsImmutableFlag {
+		return nil
+	}
 	return editInode(ctx, t.destinationParent, t.existing, func(ctx context.Context, destination writableInode) error {
 		origin, err := destination.getOrigin(ctx)
 		if err != nil || origin.IsImmutable == isImmutable {
@@ -38,11 +44,8 @@ func applyFlag(ctx context.Context, t task, isImmutable bool, obstacle error) er
 		} else if !isImmutable {
 			return errors.New("the destination is immutable, and its source is not: run chattr -i on it")
 		}
-		if err = obstacle; err == nil {
-			err = destination.setImmutable(ctx)
-		}
-		if err != nil {
-			return fmt.Errorf("set the immutable flag: %w", err)
+		if err := destination.setImmutable(ctx); err != nil {
+			return fmt.Errorf("set the immutable flag, which --omit-immutable ignores: %w", err)
 		}
 		return nil
 	})
@@ -58,7 +61,7 @@ func (c *copier) setDeferredFlags(ctx context.Context) {
 			if !t.existing.isSameInode(copied.(*entry)) {
 				return errDestinationChanged
 			}
-			return applyFlag(ctx, t, true, nil)
+			return c.applyFlag(ctx, t, true)
 		}))
 	}
 }

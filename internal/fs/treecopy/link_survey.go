@@ -9,15 +9,19 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// linkSurvey holds the destination files that have a name of a source file with several names. It does not change once it is complete.
+// linkSurvey holds the destination files that have a name of a source file with several names. Its candidates do not change once it is complete.
 type linkSurvey struct {
-	once sync.Once
-	err  error
+	once      sync.Once
+	err       error
+	isStarted atomic.Bool
+	// createdFiles maps a sourceID to the fileID of its new copy. appearedCopies maps a path to the linkPair of a copy that the survey has not seen.
+	createdFiles, appearedCopies sync.Map
 
 	mutex              sync.Mutex
 	candidatesBySource map[sourceID][]*linkCandidate
@@ -67,6 +71,7 @@ func (s *linkSurvey) countNames(t task) uint32 {
 func (c *copier) surveyLinks(ctx context.Context) error {
 	s := &c.survey
 	s.once.Do(func() {
+		s.isStarted.Store(true)
 		if c.destinationRoot == nil {
 			return
 		}
@@ -117,6 +122,29 @@ func (c *copier) surveyDirectory(ctx context.Context, t task, slots chan struct{
 	return errors.Join(err, children.Wait(), ctx.Err())
 }
 
+// recordKeptCopy takes a name whose existing file passes for a copy. A survey that starts later sees that file itself.
+func (c *copier) recordKeptCopy(ctx context.Context, t task) error {
+	if t.source.LinkCount <= 1 || !c.survey.isStarted.Load() {
+		return nil
+	}
+	err := c.surveyLinks(ctx)
+	if pair := (linkPair{t.source.getSourceID(), t.existing.getFileID()}); err == nil && c.survey.candidatesByPair[pair] == nil {
+		c.survey.appearedCopies.Store(t.path, pair)
+	}
+	return err
+}
+
+// reportSplitLinks fails each name that a concurrent copy has created, and that is no link to the file of this copy.
+func (c *copier) reportSplitLinks(ctx context.Context) {
+	for relativePath, stored := range c.survey.appearedCopies.Range {
+		pair := stored.(linkPair)
+		if created, exists := c.survey.createdFiles.Load(pair.source); exists && created != pair.destination {
+			c.progress.SkippedCount.Add(-1)
+			c.recordResult(ctx, task{path: relativePath.(string)}, errors.New("another copy has created this name as a separate file, instead of a hard link: remove it, and repeat one copy"))
+		}
+	}
+}
+
 // findOriginal returns the existing file to which the names of t.source are linked, or nil.
 //
 // That is the inode of the snapshot itself, whatever it holds by now, or else an earlier copy, or else an older file once it is overwritten.
@@ -150,7 +178,7 @@ func (c *copier) selectSurvivor(ctx context.Context, t task) (*entry, error) {
 	return t.existing, nil
 }
 
-// selectEarlierCopy refuses a file that also has a name of another source file.
+// selectEarlierCopy refuses a file that also has a name of another source file. Equal times do not suffice for a link, so it compares the bytes.
 func (c *copier) selectEarlierCopy(ctx context.Context, t task) (*entry, error) {
 	if c.survey.sourceCountsByFile[t.existing.getFileID()] > 1 {
 		return nil, nil
@@ -159,8 +187,15 @@ func (c *copier) selectEarlierCopy(ctx context.Context, t task) (*entry, error) 
 	if err != nil {
 		return nil, err
 	}
-	if isCopy, err := c.isEarlierCopy(ctx, t, expected); err != nil || !isCopy {
+	if isCopy, err := c.isEarlierCopy(ctx, t, expected); err != nil || !isCopy || t.isRestore && t.existing.Mode&^expected.Mode != 0 {
 		return nil, err
+	}
+	if !c.Verifies { // Otherwise isEarlierCopy has compared them.
+		if err := compareWithSource(ctx, t, t.existing); errors.Is(err, errContentDiffers) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	return t.existing, nil
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -28,19 +29,51 @@ func OpenLocal(path string, shardIndex int) (Location, error) {
 	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1), renameInDirectory: descriptor.renameChild}
 	parentPath, _ := os.Readlink(parent.getPath()) // Without a name, no ancestor is compared.
 	location := Location{parent: localDirectory{parent, tree, &sync.Mutex{}}, name: name, isLocal: true, path: filepath.Join("/", parentPath, name)}
-	location.getAncestorOrigin = func(ctx context.Context, level int) (fs.Origin, error) {
-		ancestorPath := parent.getChildPath(name)
-		if name != "." && level > 0 {
-			ancestorPath, level = parent.getChildPath("."), level-1
+	location.boundPath = findBoundPath(parent, location.path)
+	location.walkAncestors = func() func(context.Context) (ancestor, error) {
+		nextPath, nextNames := parent.getChildPath(name), location.path
+		return func(ctx context.Context) (ancestor, error) {
+			currentPath, next := nextPath, ancestor{findName: newNameFunction(filepath.Base(nextNames))}
+			if nextPath, nextNames = nextPath+"/..", filepath.Dir(nextNames); name != "." && currentPath == parent.getChildPath(name) {
+				nextPath = parent.getChildPath(".")
+			}
+			err := describeLocalAncestor(ctx, currentPath, &next)
+			return next, err
 		}
-		ancestor, err := openDescriptor(ancestorPath+strings.Repeat("/..", level), unix.O_NOFOLLOW)
-		if err != nil {
-			return fs.Origin{}, err
-		}
-		defer ancestor.close()
-		return localInode{ancestor}.getOrigin(ctx)
 	}
 	return location, nil
+}
+
+func describeLocalAncestor(ctx context.Context, path string, result *ancestor) error {
+	opened, err := openDescriptor(path, unix.O_NOFOLLOW)
+	if err != nil {
+		return err
+	}
+	defer opened.close()
+	found, err := opened.findEntry(ctx, "")
+	if err == nil && found.IsDirectory() {
+		err = found.readACL(path)
+	}
+	if err == nil {
+		result.attributes = found.Attributes
+		result.origin, err = localInode{opened}.getOrigin(ctx)
+	}
+	return err
+}
+
+// findBoundPath returns the path within its filesystem of path, which is in directory, if the mount of that hides some ancestors.
+func findBoundPath(directory descriptor, path string) string {
+	var status unix.Statx_t
+	if unix.Statx(int(directory), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status) != nil {
+		return ""
+	}
+	mounts, _ := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
+		return uint64(mount.ID) != status.Mnt_id || mount.Root == "/", false
+	})
+	if len(mounts) == 0 {
+		return ""
+	}
+	return filepath.Join(mounts[0].Root, strings.TrimPrefix(path, mounts[0].Mountpoint))
 }
 
 // descriptor has O_PATH. Calls reach its inode through /proc, whatever has happened to its name.

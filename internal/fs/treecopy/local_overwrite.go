@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/base/atomicfile"
 	"github.com/nereidfs/nereid/internal/fs/acl"
 	"github.com/nereidfs/nereid/internal/fs/mountedpath"
 )
@@ -48,8 +47,14 @@ func CreatePendingFile(path string, permissions fs.FileMode) (*PendingFile, erro
 	return f, nil
 }
 
+// openDestination does not use /proc, which a copy to a new name does not need.
+func (f *PendingFile) openDestination() (descriptor, error) {
+	number, err := unix.Openat(int(f.parent), f.name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	return descriptor(number), err
+}
+
 func (f *PendingFile) openFiles(path string, permissions fs.FileMode) error {
-	existing, err := openDescriptor(f.parent.getChildPath(f.name), unix.O_NOFOLLOW)
+	existing, err := f.openDestination()
 	if err == nil {
 		f.existing, permissions = &localInode{existing}, privateFileMode
 		err = checkOverwrite(existing)
@@ -57,7 +62,7 @@ func (f *PendingFile) openFiles(path string, permissions fs.FileMode) error {
 	if err != nil && !errors.Is(err, unix.ENOENT) {
 		return fmt.Errorf("overwrite %s: %w", path, err)
 	}
-	number, err := unix.Open(f.parent.getChildPath(f.temporaryName), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, uint32(permissions))
+	number, err := unix.Openat(int(f.parent), f.temporaryName, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, uint32(permissions))
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
@@ -104,11 +109,14 @@ func (f *PendingFile) Commit() error {
 	if err := f.replaceDestination(written); err != nil {
 		return fmt.Errorf("replace %s: %w", f.Name(), err)
 	}
-	err := atomicfile.SyncParent(f.parent.getChildPath(f.name))
+	directory, err := unix.Openat(int(f.parent), ".", unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if errors.Is(err, fs.ErrPermission) { // Only a reader can open a directory, and a copy needs no read permission.
 		return unix.Syncfs(int(f.Fd()))
+	} else if err != nil {
+		return os.NewSyscallError("open the directory", err)
 	}
-	return err
+	defer unix.Close(directory)
+	return os.NewSyscallError("sync the directory", unix.Fsync(directory))
 }
 
 // replaceDestination overwrites a file that has appeared in a mount, because another client may have it open.
@@ -122,7 +130,7 @@ func (f *PendingFile) replaceDestination(written localInode) error {
 			return err
 		}
 	}
-	current, err := openDescriptor(f.parent.getChildPath(f.name), unix.O_NOFOLLOW)
+	current, err := f.openDestination()
 	if errors.Is(err, unix.ENOENT) {
 		return f.parent.renameChild(f.temporaryName, f.name, 0)
 	} else if err != nil {
@@ -186,7 +194,7 @@ func (f *PendingFile) checkCurrentEntry(opened, written localInode) error {
 }
 
 // Unlink removes the temporary name, after which Commit fails. It may run concurrently with every method but Abort.
-func (f *PendingFile) Unlink() { _ = unix.Unlink(f.parent.getChildPath(f.temporaryName)) }
+func (f *PendingFile) Unlink() { _ = unix.Unlinkat(int(f.parent), f.temporaryName, 0) }
 
 // Abort also ends a committed file, whose temporary name is then absent.
 func (f *PendingFile) Abort() {

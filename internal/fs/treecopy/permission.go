@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -27,6 +29,12 @@ func computeExcessReaderBits(t task) uint32 {
 // isOwnerAdmitted reports whether the owner of t.existing, who can always change its mode, may read t.source.
 func isOwnerAdmitted(t task) bool {
 	return t.existing.UserID == t.source.UserID || t.existing.UserID == 0 || t.source.getPublicPermissions()&otherReaderBits == otherReaderBits
+}
+
+// maySetGroupIDBit reports whether a chmod by this process keeps the set-group-ID bit of an inode of groupID.
+func maySetGroupIDBit(groupID uint32) bool {
+	groupIDs, _ := os.Getgroups() // It cannot fail with a valid buffer.
+	return os.Geteuid() == 0 || slices.Contains(append(groupIDs, os.Getegid()), int(groupID))
 }
 
 // restrictDirectory makes the destination private to the owner of the source, if it has readers that the source lacks.

@@ -203,3 +203,22 @@ func TestUpdateKeepsAChangeDuringItsTransaction(t *testing.T) {
 		assert.Zero(t, actual.Size)
 	}
 }
+
+func TestConcurrentUpdatesReportASplitLink(t *testing.T) {
+	sourcePath, destinationPath := t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(sourcePath+"/first", []byte("content"), 0o644))
+	require.NoError(t, os.Link(sourcePath+"/first", sourcePath+"/second"))
+	source := openLocal(t, sourcePath)
+	source.parent = observedDirectory{source.parent, func(name string) {
+		otherName := map[string]string{"first": "/second", "second": "/first"}[name]
+		assertCopy(t, openLocal(t, sourcePath+otherName), openLocal(t, destinationPath+otherName), true)
+	}}
+	assert.ErrorContains(t, runUpdate(t, source, openLocal(t, destinationPath)), "as a separate file")
+}
+
+func TestUnreadableBytesInAMountFailOnlyTheirPath(t *testing.T) {
+	c := &copier{isSourceInMount: true}
+	_, err := markedSourceFile{readingFile{beforeRead: func() error { return syscall.EIO }}}.ReadAt(t.Context(), nil, 0)
+	assert.False(t, c.endsCopy(err))
+	assert.True(t, c.endsCopy(markSourceError(syscall.EIO)))
+}

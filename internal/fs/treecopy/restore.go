@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path"
+	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -22,25 +24,50 @@ func getOrigin(ctx context.Context, parent directory, child *entry) (fs.Origin, 
 	return opened.getOrigin(ctx)
 }
 
-// isSnapshotOf reports whether l is in a snapshot, and is the inode of destination or has its path below a common directory.
-func (l Location) isSnapshotOf(ctx context.Context, destination Location) (bool, error) {
-	for level, sourcePath, destinationPath := 0, l.path, destination.path; ; level++ {
-		sourceOrigin, sourceErr := l.getAncestorOrigin(ctx, level)
-		if sourceErr == nil && !sourceOrigin.IsInSnapshot {
-			return false, nil
-		}
-		destinationOrigin, err := destination.getAncestorOrigin(ctx, level)
+// compareAncestors reports whether source, which is in a snapshot, is the inode of destination or has its path below a
+// common directory. It also returns the restriction by the directories between that one and destination.
+func compareAncestors(ctx context.Context, source, destination Location) (isRestore bool, _ *restriction, _ error) {
+	nextSource, nextDestination := source.walkAncestors(), destination.walkAncestors()
+	var recreated []task
+	for level := 0; ; level++ {
+		former, sourceErr := nextSource(ctx)
+		current, err := nextDestination(ctx)
 		if err = errors.Join(sourceErr, err); err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, os.ErrPermission) {
-			return false, err
+			return false, nil, err
 		}
-		if sourceOrigin.IsSnapshotOf(destinationOrigin) {
-			return true, nil
-		} else if sourcePath == "/" || path.Base(sourcePath) != path.Base(destinationPath) {
-			return false, nil
+		if former.origin.IsSnapshotOf(current.origin) {
+			break
 		}
-		sourcePath, destinationPath = path.Dir(sourcePath), path.Dir(destinationPath)
+		isSameName := false
+		if former.origin.IsInSnapshot && (level == 0 || current.origin.Inode != 0) {
+			formerName, sourceErr := former.findName(ctx)
+			currentName, err := current.findName(ctx)
+			if err = errors.Join(sourceErr, err); err != nil {
+				return false, nil, err
+			}
+			isSameName = formerName == currentName && formerName != ""
+		}
+		if !isSameName {
+			// A bind mount hides the common directory, so the paths must do.
+			livePath := snapshotComponents.ReplaceAllString(source.path, "")
+			if destination.boundPath == "" || !strings.HasSuffix(livePath, destination.boundPath) {
+				return false, nil, nil
+			}
+			break
+		}
+		if level > 0 {
+			recreated = append(recreated, task{source: &entry{Attributes: former.attributes}, existing: &entry{Attributes: current.attributes}})
+		}
 	}
+	var inherited *restriction
+	for _, t := range slices.Backward(recreated) {
+		t.restriction = inherited
+		inherited = computeRestriction(t)
+	}
+	return true, inherited, nil
 }
+
+var snapshotComponents = regexp.MustCompile("/" + regexp.QuoteMeta(fs.SnapshotDirectoryName) + "/[^/]+")
 
 // isSnapshotOfExisting reports whether t.source is the inode of t.existing in a snapshot.
 func isSnapshotOfExisting(ctx context.Context, t task) (bool, error) {
@@ -64,7 +91,7 @@ func (c *copier) detectRestore(ctx context.Context, t *task) (isSameDirectory bo
 // restriction keeps restored entries from the users whom a directory of the snapshot excluded, and whom
 // the directory that has since taken its name admits. That one must not change, so the entries lose permissions instead.
 type restriction struct {
-	// admittedGroupID is nil unless the members of that group could reach the entries.
+	// admittedGroupID is nil unless the members of that group could list and reach the entries.
 	admittedGroupID *uint32
 }
 
@@ -86,11 +113,11 @@ func computeRestriction(t task) *restriction {
 	if isOwnerAdmitted(t) && inherited.restrictMode(t.existing) == t.existing.Mode {
 		inherited = nil
 	}
-	isPublic := t.source.getPublicPermissions()&syscall.S_IXOTH != 0
-	if isPublic || isOwnerAdmitted(t) && computeExcessReaderBits(t)&(syscall.S_IXGRP|syscall.S_IXOTH) == 0 {
+	isPublic := t.source.getPublicPermissions()&otherReaderBits == otherReaderBits
+	if isPublic || isOwnerAdmitted(t) && computeExcessReaderBits(t) == 0 {
 		return inherited
 	}
-	isGroupAdmitted := t.source.ACLs.Access == "" && inherited.restrictMode(t.source)&syscall.S_IXGRP != 0
+	isGroupAdmitted := t.source.ACLs.Access == "" && inherited.restrictMode(t.source)>>3&otherReaderBits == otherReaderBits
 	if isGroupAdmitted {
 		return &restriction{admittedGroupID: &t.source.GroupID}
 	}

@@ -175,6 +175,17 @@ func TestManualMigratesEntriesWhoseTypeChanged(t *testing.T) {
 	assert.Regexp(t, `^0 copied`, m.runBlock("backups.md", "Migrate", 1))
 }
 
+func TestManualMigratesAnImmutableDirectory(t *testing.T) {
+	m := startManual(t)
+	m.runScript("mkdir -p /nfs/projects/sealed; cd /nfs/projects; touch sealed/log; chattr +i sealed")
+	defer m.runScript("chattr -R -i /nfs/projects")
+	m.runBlock("backups.md", "Migrate", 0)
+	m.runScript("echo appended >> /nfs/projects/sealed/log")
+	m.runBlock("backups.md", "Migrate", 1)
+	requireTree(t, describeWholeTree(t, m.root+"/nfs/projects"), m.getMountPath(0, "projects"))
+	assert.Regexp(t, `^-+i-+ `, m.runScript("lsattr -d /mnt/nereid/projects/sealed"))
+}
+
 func TestManualBacksUpWithRestic(t *testing.T) {
 	m := startManual(t)
 	mountedPath := m.getMountPath(0, "projects")

@@ -45,7 +45,8 @@ func TestCommandsBesideOtherUsers(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, 3, 2), map[string]commandCheck{
 		"planted": checkPlantedDestinations, "foreign": checkForeignFileIsCopiedAgain, "nosymfollow": checkKernelResolvesSymlinks,
-		"signals": checkSignalsRemoveTemporaryFile, "changing": checkChangingSourceInMount, "submounts": checkRemovalCrossesNoMountPoint,
+		"signals": checkSignalsRemoveTemporaryFile, "changing": checkChangingSourceInMount, "renamed": checkRenamedSourceInMount, "chroot": checkCopyWithoutProc,
+		"submounts": checkRemovalCrossesNoMountPoint,
 	})
 }
 
@@ -192,6 +193,29 @@ func checkChangingSourceInMount(t *testing.T, c *cluster, _, clusterPath, mounte
 			assert.Contains(t, standardError.String(), "changed during the copy")
 		}
 	}
+}
+
+func checkRenamedSourceInMount(t *testing.T, c *cluster, _, _, mountedPath string) {
+	content := generateBytes(5 * mebibyte)
+	writeFile(t, mountedPath, content)
+	command := c.newClientCommand(nil, "cp", mountedPath, "/dev/stdout")
+	command.Stderr = t.Output()
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+	runInDirectory(t, c.getMountPath(1, ""), "echo next > renamed.partial; mv renamed.partial renamed")
+	rest, err := io.ReadAll(output)
+	require.NoError(t, errors.Join(err, command.Wait()))
+	assert.True(t, slices.Equal(content[1:], rest))
+}
+
+func checkCopyWithoutProc(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string) {
+	writeFile(t, mountedPath, []byte("content"))
+	requireSuccess(t, wrapCommand(t, c.newClientCommand(nil, "cp", clusterPath, localPath),
+		"unshare", "--mount", "sh", "-ec", `mount -t tmpfs none /proc; exec "$@"`, "sh"))
+	assertContent(t, []byte("content"), localPath)
 }
 
 func checkRemovalCrossesNoMountPoint(t *testing.T, c *cluster, localPath, _, mountedPath string) {

@@ -41,7 +41,9 @@ func TestRecursiveCopy(t *testing.T) {
 				"fragmented": checkFragmentedCopy, "unprivileged": checkUnprivilegedCopy, "removal": checkRemoval, "read-only": checkChangesOfASnapshot,
 				"update": checkUpdateKeepsPermissions, "links": checkSplitLinks, "index": checkSnapshotDirectoryRefusal, "shards": checkShardsOfReadOnlyDirectories,
 				"recreated": checkUndeleteIntoRecreatedDirectory, "in-place": checkUpdateOverwritesInPlace, "unchanged": checkUpdateFailsWithoutEffect,
-				"flags": checkImmutableFlagAndAccessTimes, "shorter": checkWriteOfShorterInput,
+				"flags": checkImmutableFlagAndAccessTimes, "shorter": checkWriteOfShorterInput, "aliases": checkUndeleteThroughAnotherPath,
+				"readers": checkUndeleteAdmitsNoReader, "unjoinable": checkUndeleteOfLinksThatCannotJoin, "setgid": checkUpdateKeepsSetGroupIDBit,
+				"sticky": checkUndeleteKeepsDirectoryWithIncompleteMode,
 			}
 			for name, check := range checks {
 				if form == "mount" {

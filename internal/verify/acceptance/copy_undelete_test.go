@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // entryState is what an undelete must not change. description has no link count, and no time of a directory.
@@ -241,6 +243,63 @@ func checkUndeleteIntoRecreatedDirectory(t *testing.T, c *cluster, _, argument, 
 	assertContent(t, []byte("old\n"), mountedPath+"/mirror/rewritten")
 }
 
+// checkUndeleteThroughAnotherPath names a recreated directory through a symbolic link and a bind mount.
+func checkUndeleteThroughAnotherPath(t *testing.T, c *cluster, localPath, argument, mountedPath string) {
+	runInDirectory(t, mountedPath, "mkdir run; echo old > run/file; ln -s run latest")
+	c.runClient("snapshot", "create", "aliases")
+	defer c.runClient("snapshot", "delete", "aliases")
+	runInDirectory(t, mountedPath, "rm -r run; mkdir run; echo new > run/file; touch -d @1 run/file")
+	require.NoError(t, os.Mkdir(localPath, 0o755))
+	require.NoError(t, unix.Mount(mountedPath+"/run", localPath, "", unix.MS_BIND, ""))
+	defer func() { assert.NoError(t, unix.Unmount(localPath, unix.MNT_DETACH)) }()
+	for _, paths := range [][2]string{{"run", argument + "/latest"}, {"latest", argument + "/run"}, {"run", localPath}} {
+		c.runClient("cp", "-r", "--update", argument+"/.snapshots/aliases/"+paths[0], paths[1])
+		assertContent(t, []byte("new\n"), mountedPath+"/run/file")
+	}
+}
+
+func checkUndeleteAdmitsNoReader(t *testing.T, c *cluster, _, argument, mountedPath string) {
+	runInDirectory(t, mountedPath, "umask 022; mkdir -m 700 home; mkdir -m 711 search; mkdir home/results; touch home/file home/results/file search/file")
+	c.runClient("snapshot", "create", "readers")
+	defer c.runClient("snapshot", "delete", "readers")
+	runInDirectory(t, mountedPath, "umask 022; rm -r home search; mkdir home search")
+	for _, path := range []string{"/home/file", "/home/results", "/search"} {
+		c.runClient("cp", "-r", "--update", argument+"/.snapshots/readers"+path, argument+path)
+	}
+	assert.Equal(t, "755,600,700,755,600,", runInDirectory(t, mountedPath, "stat --printf '%a,' home home/file home/results search search/file"))
+}
+
+func checkUndeleteKeepsDirectoryWithIncompleteMode(t *testing.T, c *cluster, _, argument, mountedPath string) {
+	runInDirectory(t, mountedPath, "mkdir -m 755 inner")
+	c.runClient("snapshot", "create", "sticky")
+	defer c.runClient("snapshot", "delete", "sticky")
+	runInDirectory(t, mountedPath, "rmdir inner; mkdir -m 1700 inner")
+	c.runClient("cp", "-r", "--update", argument+"/.snapshots/sticky", argument)
+	knownbug.ExpectFailure(t, "T267", func() error {
+		if mode := runInDirectory(t, mountedPath, "stat --printf %a inner"); mode != "1700" {
+			return fmt.Errorf("the directory has mode %s, expected 1700", mode)
+		}
+		return nil
+	})
+}
+
+func checkUndeleteOfLinksThatCannotJoin(t *testing.T, c *cluster, _, argument, mountedPath string) {
+	runInDirectory(t, mountedPath, "echo old | tee sealed replaced; touch -d @1 replaced; ln sealed a; ln sealed b; ln replaced c")
+	c.runClient("snapshot", "create", "unjoinable")
+	defer c.runClient("snapshot", "delete", "unjoinable")
+	runInDirectory(t, mountedPath, "rm a b c replaced; chattr +i sealed; echo new > replaced; touch -d @1 replaced")
+	c.runClient("cp", "-r", "--update", argument+"/.snapshots/unjoinable", argument)
+	assert.Equal(t, "old\nold\nold\n2,2,1,", runInDirectory(t, mountedPath, "cat a b c; stat --printf '%h,' a b c"))
+}
+
+func checkUpdateKeepsSetGroupIDBit(t *testing.T, c *cluster, localPath, argument, mountedPath string) {
+	homeDirectory := filepath.Dir(localPath)
+	runInDirectory(t, homeDirectory, "chmod 755 ..; mkdir -m 755 tree; touch tree/file; chown -R 1000:1000 .")
+	runInDirectory(t, mountedPath, "chown 1000:7 .; chmod 2555 .")
+	assertFailure(t, c.newUserCommand(1000, homeDirectory, "cp", "-r", "--update", localPath, argument), "permission denied")
+	assert.Equal(t, "2555\n", runInDirectory(t, mountedPath, "stat -c %a ."))
+}
+
 func checkUpdateOverwritesInPlace(t *testing.T, c *cluster, localPath, argument, mountedPath string) {
 	generateTree(t, localPath, 4, 12)
 	writeSparseFile(t, localPath+"/sparse", mebibyte)
@@ -295,6 +354,9 @@ func checkImmutableFlagAndAccessTimes(t *testing.T, c *cluster, localPath, argum
 		}
 	}
 	assertFailure(t, c.newClientCommand(nil, "cp", "-r", "--shard", "1/2", localPath, argument+"/sharded"), "repeat the copy without --shard")
+	c.runClient("cp", "-r", "--update", localPath, argument+"/sharded")
+	c.runClient("cp", "-r", "--omit-immutable", localPath, argument+"/mutable")
+	assert.Equal(t, "sharded/sealed\n", runInDirectory(t, mountedPath, "lsattr -d sharded/sealed mutable/* | sed -n 's/^[^ ]*i[^ ]* //p'"))
 }
 
 func checkWriteOfShorterInput(t *testing.T, c *cluster, _, argument, mountedPath string) {

@@ -1,0 +1,11 @@
+# T263 and T264: the immutable flag and repeated copies
+
+**Found by** an independent test of the fix of U21.
+
+**T263.** The first pass of a migration made a directory immutable, so the second could not replace a changed file in it. The procedure now clears the flags before that pass, which sets them again. The command itself still clears none, because they may protect a live tree. `--omit-immutable` serves a user or a filesystem that cannot set the flag.
+
+**T264.** A directory that could not get its flag yet got its final mode, so a repetition with `--update` took it for complete. It now stays incomplete.
+
+**What is left.** A file with several names gets its flag at the end of the copy, and any other just after it appears. After an interruption before that, only a repetition without `--update` sets it.
+
+**Test.** `TestManualMigratesAnImmutableDirectory` and `TestRecursiveCopy/*/flags`.
