@@ -359,6 +359,19 @@ func checkImmutableFlagAndAccessTimes(t *testing.T, c *cluster, localPath, argum
 	assert.Equal(t, "sharded/sealed\n", runInDirectory(t, mountedPath, "lsattr -d sharded/sealed mutable/* | sed -n 's/^[^ ]*i[^ ]* //p'"))
 }
 
+// checkUpdateCompletesImmutableFlag starts from what an interruption just before the flag leaves.
+func checkUpdateCompletesImmutableFlag(t *testing.T, c *cluster, _, argument, mountedPath string) {
+	runInDirectory(t, mountedPath+"/source", "touch file; chattr +i file")
+	c.runClient("cp", "-r", "--omit-immutable", argument+"/source", argument+"/copy")
+	c.runClient("cp", "-r", "--update", argument+"/source", argument+"/copy")
+	knownbug.ExpectFailure(t, "T264", func() error {
+		if flags := strings.Fields(runInDirectory(t, mountedPath, "lsattr copy/file"))[0]; !strings.Contains(flags, "i") {
+			return fmt.Errorf("the copy has the flags %s, expected the immutable one", flags)
+		}
+		return nil
+	})
+}
+
 func checkWriteOfShorterInput(t *testing.T, c *cluster, _, argument, mountedPath string) {
 	const remedies = "remove it first, or pass --offset 0"
 	for _, input := range []string{"former", "longer input"} {
