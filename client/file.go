@@ -126,7 +126,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 		if offset < 0 {
 			return syscall.EINVAL
 		}
-		if offset == 0 {
+		if offset == 0 && whence != io.SeekCurrent {
 			f.closeListing()
 		}
 		f.offset = offset

@@ -97,7 +97,7 @@ func (f *SnapshotFile) Seek(offset int64, whence int) (int64, error) {
 		if !isKnown || origin+offset < 0 {
 			return syscall.EINVAL
 		}
-		if f.offset = origin + offset; f.offset == 0 {
+		if f.offset = origin + offset; f.offset == 0 && whence != io.SeekCurrent {
 			f.page, f.lastName = nil, ""
 		}
 		return nil
@@ -133,7 +133,11 @@ func (f *SnapshotFile) ReadDir(limit int) (entries []iofs.DirEntry, err error) {
 }
 
 func (f *SnapshotFile) describeEntry(entry fs.Entry) (iofs.FileInfo, error) {
-	attributes, err := f.owner.snapshot.GetAttributes(f.ctx, entry.Inode)
+	var attributes *fs.Attributes
+	err := f.owner.client.credentials.CheckAccess(fs.MayExecute, f.attributes)
+	if err == nil {
+		attributes, err = f.owner.snapshot.GetAttributes(f.ctx, entry.Inode)
+	}
 	return f.owner.newFileInfo("lstat", path.Join(f.path, entry.Name), attributes, err)
 }
 

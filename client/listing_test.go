@@ -1,8 +1,6 @@
 package client_test
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path"
@@ -10,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func TestSnapshotEntryInfoNeedsSearchPermission(t *testing.T) {
@@ -30,14 +26,8 @@ func TestSnapshotEntryInfoNeedsSearchPermission(t *testing.T) {
 	entries, err := snapshot.ReadDir(ctx, directory)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
-
-	knownbug.ExpectFailure(t, "T240", func() error {
-		if _, err := entries[0].Info(); err != nil {
-			require.ErrorIs(t, err, syscall.EACCES)
-			return nil
-		}
-		return errors.New("DirEntry.Info succeeded, expected EACCES")
-	})
+	_, err = entries[0].Info()
+	require.ErrorIs(t, err, syscall.EACCES)
 }
 
 func TestSeekToCurrentOffsetContinuesListing(t *testing.T) {
@@ -54,11 +44,5 @@ func TestSeekToCurrentOffsetContinuesListing(t *testing.T) {
 	require.NoError(t, err)
 	remainingEntries, err := file.ReadDir(-1)
 	require.NoError(t, err)
-
-	knownbug.ExpectFailure(t, "T240", func() error {
-		if len(remainingEntries) != 1 {
-			return fmt.Errorf("ReadDir returned %v after 1 of 2 entries", remainingEntries)
-		}
-		return nil
-	})
+	require.Len(t, remainingEntries, 1)
 }
