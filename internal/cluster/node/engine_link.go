@@ -162,6 +162,20 @@ func recordEngineOwner(config Config) {
 	}
 }
 
+// checkRelinking refuses to take a data directory away from its own engine while that runs, or for a clone. It precedes selectEngine.
+func checkRelinking(config Config, isClone bool) error {
+	target, _ := filepath.EvalSymlinks(buildEngineConfig(config).Directory) // An absent engine has no owner.
+	owner, _ := os.ReadFile(filepath.Join(buildEngineConfig(config).Directory, engineOwnerFileName))
+	if config.EngineDirectory == "" || readEngineLink(getStoreDirectory(config)) == "" ||
+		!isSameFile(string(owner), config.DataDirectory) || isSameFile(filepath.Dir(target), config.EngineDirectory) {
+		return nil
+	}
+	if isClone {
+		return fmt.Errorf("the data directory %s is no copy, because the engine %s belongs to it: pass --data-directory with its copy", config.DataDirectory, target)
+	}
+	return engine.CheckStopped(config.FS, buildEngineConfig(config).Directory)
+}
+
 // selectEngine links the engine of storeDirectory to its copy in config.EngineDirectory, unless it links into that directory already.
 func selectEngine(config Config, storeDirectory string) error {
 	_, err := resolveEngineLink(config, storeDirectory)

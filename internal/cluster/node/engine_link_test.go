@@ -44,7 +44,7 @@ func openAndCloseStore(config Config) error {
 }
 
 func selectOwnEngines(config Config) error {
-	if _, err := prepareStoppedStore(config); err != nil {
+	if _, err := prepareStoppedStore(config, false); err != nil {
 		return err
 	}
 	db, err := openStoppedEngine(config)
@@ -163,4 +163,21 @@ func TestCloneRefusesTheOwnerlessEngineOfItsOriginal(t *testing.T) {
 	require.NoError(t, errors.Join(os.RemoveAll(original.EngineDirectory), os.Rename(copied.EngineDirectory, original.EngineDirectory)))
 	_, err = Restore(mistaken, RestoreOptions{IsClone: true})
 	require.ErrorContains(t, err, "the store belongs to no cluster")
+}
+
+func TestCommandsDoNotLinkTheOriginalToTheEngineOfItsCopy(t *testing.T) {
+	original, copied := createOriginalAndCopy(t)
+	mistaken, expectedTarget := original, readEngineLink(getStoreDirectory(original))
+	mistaken.EngineDirectory = copied.EngineDirectory
+	_, err := Restore(mistaken, RestoreOptions{IsClone: true})
+	require.ErrorContains(t, err, "is no copy")
+
+	running, err := engine.Open(buildEngineConfig(original))
+	require.NoError(t, err)
+	defer running.Close()
+	_, err = Restore(mistaken, RestoreOptions{})
+	require.ErrorIs(t, err, engine.ErrDirectoryInUse)
+	_, err = Reset(mistaken)
+	require.ErrorIs(t, err, engine.ErrDirectoryInUse)
+	require.Equal(t, expectedTarget, readEngineLink(getStoreDirectory(original)))
 }

@@ -38,7 +38,7 @@ type RestoreResult struct {
 // It needs only the directories of config, and can be repeated after an interruption.
 func Restore(config Config, options RestoreOptions) (result RestoreResult, err error) {
 	config = config.applyDefaults()
-	olderLogState, err := prepareStoppedStore(config)
+	olderLogState, err := prepareStoppedStore(config, options.IsClone)
 	if err == nil && options.IsClone {
 		err = checkEngineIsCopy(config)
 	}
@@ -94,7 +94,7 @@ func Reset(config Config) (staleDirectory string, err error) {
 	config = config.applyDefaults()
 	saved, _ := readMembershipFile(config, getStoreDirectory(config)) // The engine has the node ID too.
 	nodeID := saved.GetNode().GetNodeId()
-	olderLogState, err := prepareStoppedStore(config)
+	olderLogState, err := prepareStoppedStore(config, false)
 	if err != nil {
 		return "", err
 	} else if olderLogState != "" && nodeID != 0 {
@@ -115,7 +115,10 @@ func Reset(config Config) (staleDirectory string, err error) {
 }
 
 // prepareStoppedStore links the stores to their own engines, and returns the result of engine.ReadOlderLogState.
-func prepareStoppedStore(config Config) (olderLogState string, err error) {
+func prepareStoppedStore(config Config, isClone bool) (olderLogState string, err error) {
+	if err := checkRelinking(config, isClone); err != nil {
+		return "", explainRunningNode(err)
+	}
 	if err := selectEngine(config, getStoreDirectory(config)); err != nil {
 		return "", err
 	}

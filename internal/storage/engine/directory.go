@@ -63,6 +63,15 @@ func lockDirectory(fileSystem vfs.FS, directory string) (*pebble.Lock, error) {
 	return nil, fmt.Errorf("%s: %w (%w)", directory, ErrDirectoryInUse, err)
 }
 
+// CheckStopped returns ErrDirectoryInUse while an engine is open in directory.
+func CheckStopped(fileSystem vfs.FS, directory string) error {
+	lock, err := lockDirectory(fileSystem, directory)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
 // readFormatVersion returns 0 for a new directory, and refuses an unsupported version.
 func readFormatVersion(fileSystem vfs.FS, directory string) (uint64, error) {
 	path := fileSystem.PathJoin(directory, formatFileName)
