@@ -1,4 +1,5 @@
 """Two processes that each use two mounts deadlock on POSIX locks, and neither gets EDEADLK. In the control, each uses one mount."""
+import errno
 import fcntl
 import os
 import select
@@ -30,7 +31,7 @@ def check_detection(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
     if not select.select([result_read], [], [], TIMEOUT_SECONDS)[0]:
         return True, f"both processes still wait after {TIMEOUT_SECONDS} s"
     outcome = os.read(result_read, 64).decode()
-    return outcome != "EDEADLK", f"a process got {outcome}"
+    return outcome != errno.errorcode[errno.EDEADLK], f"a process got {outcome}"
 
 
 run_check(check_detection)
