@@ -4,6 +4,9 @@ package fs
 // stat(2) does not suffice: a snapshot has other inode numbers, kernels before 6.6 pass no birth time, and none passes the immutable flag.
 const OriginXattrName = "system.nereid_origin"
 
+// RootOriginXattrName is OriginXattrName for the root of the filesystem, which a bind mount hides. It identifies the cluster.
+const RootOriginXattrName = "system.nereid_root_origin"
+
 // Origin identifies an inode among the snapshots and the mounts of all clusters. The zero value is no inode of Nereid.
 type Origin struct {
 	// Inode is the live number, also in a snapshot.

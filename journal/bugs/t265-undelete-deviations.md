@@ -5,9 +5,11 @@
 | ID | Symptom | Cause | Fix | Subtest of `TestRecursiveCopy` |
 |---|---|---|---|---|
 | T265 | A missing link never returned if its survivor had become immutable or joined a project | The link had no alternative | It returns as a separate file | `unjoinable` |
-| T266 | A recreated directory that was named through a symbolic link or a bind mount had its files overwritten | Ancestors were taken from the text of the path | They are found by their inodes. For a bind mount, its path in the mount table must end the live path of the source. | `aliases` |
+| T266 | A recreated directory that was named through a symbolic link or a bind mount had its files overwritten | Ancestors were taken from the text of the path | They are found by their inodes. For a bind mount, its path in the mount table must be the live path of the source, in the same cluster. | `aliases` |
 | T267 | A missing link joined an unrelated file with the same owner, size and time | Those passed for an earlier copy | The bytes are compared too | `unjoinable` |
 | T267 | Restored files were readable below a recreated ancestor of the destination, or in place of a directory of mode 0711 | Only the directories of the copy, and only their search bits, were compared | The ancestors and the read bits count too | `readers` |
 | T267 | A user's read-only directory lost its set-group-ID bit | The temporary `chmod` by a user outside its group clears it | That path fails instead | `setgid` |
+
+**What failed.** The first fix of T266 accepted any bind mount whose path ended that of the source, so an update of an unrelated directory, even of a local disk, skipped its older files. A second independent test found that. A mount now reports the identity of its root too.
 
 **Still open (T267).** A recreated directory that a user has given the mode 1700 is taken for that of an interrupted copy. The subtest `sticky` shows it. A second mark, such as a fixed access time, would have to be part of the `mkdir`, which a mount cannot offer.

@@ -33,8 +33,12 @@ func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string,
 		return s.getACL(header, name, destination)
 	}
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
-		if name == fs.OriginXattrName {
-			attributes, err := s.fileSystem.GetAttributes(ctx, target.Inode)
+		if name == fs.OriginXattrName || name == fs.RootOriginXattrName {
+			inode := target.Inode
+			if name == fs.RootOriginXattrName {
+				inode = fs.RootInode
+			}
+			attributes, err := s.fileSystem.GetAttributes(ctx, inode)
 			if err != nil {
 				return nil, err
 			}

@@ -53,7 +53,14 @@ func (c Cluster) OpenDestination(ctx context.Context, path string) (Location, er
 
 // newLocation takes the result of the resolution of locationPath. attributes is nil if that is absent.
 func (c Cluster) newLocation(locationPath string, snapshot *fs.Snapshot, attributes *fs.Attributes, parent uint64, name string) Location {
-	return Location{parent: liveDirectory{c, parent}, name: name, path: path.Clean(locationPath), walkAncestors: func() func(context.Context) (ancestor, error) {
+	findClusterPath := func(ctx context.Context) (fs.Origin, string, error) {
+		root, err := c.FileSystem.GetAttributes(ctx, fs.RootInode)
+		if err != nil {
+			return fs.Origin{}, "", err
+		}
+		return root.GetOrigin(snapshot != nil), path.Clean(locationPath), nil
+	}
+	return Location{parent: liveDirectory{c, parent}, name: name, findClusterPath: findClusterPath, walkAncestors: func() func(context.Context) (ancestor, error) {
 		current, isStarted := attributes, false
 		directoryPath, baseName := path.Split(strings.TrimRight(locationPath, "/"))
 		return func(ctx context.Context) (next ancestor, err error) {

@@ -117,8 +117,8 @@ type Location struct {
 	isLocal  bool
 	// walkAncestors returns a function that yields the location itself, then its directory, and so on. The zero value stands for one that is absent or unknown.
 	walkAncestors func() func(context.Context) (ancestor, error)
-	// path is absolute. boundPath is the path in the cluster of a location in a bind mount, and otherwise empty.
-	path, boundPath string
+	// findClusterPath returns the origin of the root of the location's filesystem, and the path from there.
+	findClusterPath func(context.Context) (root fs.Origin, path string, _ error)
 }
 
 // ancestor is a location or a directory above it.

@@ -28,10 +28,18 @@ func OpenLocal(path string, shardIndex int) (Location, error) {
 	}
 	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1), renameInDirectory: descriptor.renameChild}
 	parentPath, _ := os.Readlink(parent.getPath()) // Without a name, no ancestor is compared.
-	location := Location{parent: localDirectory{parent, tree, &sync.Mutex{}}, name: name, isLocal: true, path: filepath.Join("/", parentPath, name)}
-	location.boundPath = findBoundPath(parent, location.path)
+	location := Location{parent: localDirectory{parent, tree, &sync.Mutex{}}, name: name, isLocal: true}
+	absolutePath := filepath.Join("/", parentPath, name)
+	location.findClusterPath = func(ctx context.Context) (fs.Origin, string, error) {
+		root, err := localInode{parent}.readOrigin(ctx, fs.RootOriginXattrName)
+		if err != nil || root.Inode == 0 {
+			return fs.Origin{}, "", err
+		}
+		clusterPath, err := findFilesystemPath(parent, absolutePath)
+		return root, clusterPath, err
+	}
 	location.walkAncestors = func() func(context.Context) (ancestor, error) {
-		nextPath, nextNames := parent.getChildPath(name), location.path
+		nextPath, nextNames := parent.getChildPath(name), absolutePath
 		return func(ctx context.Context) (ancestor, error) {
 			currentPath, next := nextPath, ancestor{findName: newNameFunction(filepath.Base(nextNames))}
 			if nextPath, nextNames = nextPath+"/..", filepath.Dir(nextNames); name != "." && currentPath == parent.getChildPath(name) {
@@ -61,19 +69,17 @@ func describeLocalAncestor(ctx context.Context, path string, result *ancestor) e
 	return err
 }
 
-// findBoundPath returns the path within its filesystem of path, which is in directory, if the mount of that hides some ancestors.
-func findBoundPath(directory descriptor, path string) string {
+// findFilesystemPath returns the path of absolutePath, which is in directory, from the root of its filesystem. It is empty if the mount is detached.
+func findFilesystemPath(directory descriptor, absolutePath string) (string, error) {
 	var status unix.Statx_t
-	if unix.Statx(int(directory), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status) != nil {
-		return ""
+	if err := unix.Statx(int(directory), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status); err != nil {
+		return "", err
 	}
-	mounts, _ := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
-		return uint64(mount.ID) != status.Mnt_id || mount.Root == "/", false
-	})
+	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) { return uint64(mount.ID) != status.Mnt_id, false })
 	if len(mounts) == 0 {
-		return ""
+		return "", err
 	}
-	return filepath.Join(mounts[0].Root, strings.TrimPrefix(path, mounts[0].Mountpoint))
+	return filepath.Join(mounts[0].Root, strings.TrimPrefix(absolutePath, mounts[0].Mountpoint)), err
 }
 
 // descriptor has O_PATH. Calls reach its inode through /proc, whatever has happened to its name.

@@ -22,9 +22,13 @@ func (i localInode) getAttributes(ctx context.Context) (*fs.Attributes, error) {
 	return found.Attributes, nil
 }
 
-func (i localInode) getOrigin(ctx context.Context) (origin fs.Origin, _ error) {
+func (i localInode) getOrigin(ctx context.Context) (fs.Origin, error) {
+	return i.readOrigin(ctx, fs.OriginXattrName)
+}
+
+func (i localInode) readOrigin(ctx context.Context, xattrName string) (origin fs.Origin, _ error) {
 	value := make([]byte, binary.Size(origin))
-	switch length, err := unix.Getxattr(i.getPath(), fs.OriginXattrName, value); {
+	switch length, err := unix.Getxattr(i.getPath(), xattrName, value); {
 	case err == nil && length == len(value):
 		_, err = binary.Decode(value, binary.NativeEndian, &origin)
 		return origin, err

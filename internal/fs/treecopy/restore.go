@@ -9,7 +9,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -49,9 +48,8 @@ func compareAncestors(ctx context.Context, source, destination Location) (isRest
 		}
 		if !isSameName {
 			// A bind mount hides the common directory, so the paths must do.
-			livePath := snapshotComponents.ReplaceAllString(source.path, "")
-			if destination.boundPath == "" || !strings.HasSuffix(livePath, destination.boundPath) {
-				return false, nil, nil
+			if isSamePath, err := hasSameClusterPath(ctx, source, destination); err != nil || !isSamePath {
+				return false, nil, err
 			}
 			break
 		}
@@ -65,6 +63,14 @@ func compareAncestors(ctx context.Context, source, destination Location) (isRest
 		inherited = computeRestriction(t)
 	}
 	return true, inherited, nil
+}
+
+// hasSameClusterPath reports whether source, without the components that name its snapshot, has the path of destination in the same cluster.
+func hasSameClusterPath(ctx context.Context, source, destination Location) (bool, error) {
+	sourceRoot, sourcePath, sourceErr := source.findClusterPath(ctx)
+	destinationRoot, destinationPath, err := destination.findClusterPath(ctx)
+	isSamePath := destinationPath != "" && snapshotComponents.ReplaceAllString(sourcePath, "") == destinationPath
+	return isSamePath && sourceRoot.IsSnapshotOf(destinationRoot), errors.Join(sourceErr, err)
 }
 
 var snapshotComponents = regexp.MustCompile("/" + regexp.QuoteMeta(fs.SnapshotDirectoryName) + "/[^/]+")

@@ -256,6 +256,19 @@ func checkUndeleteThroughAnotherPath(t *testing.T, c *cluster, localPath, argume
 		c.runClient("cp", "-r", "--update", argument+"/.snapshots/aliases/"+paths[0], paths[1])
 		assertContent(t, []byte("new\n"), mountedPath+"/run/file")
 	}
+
+	// The same path on another filesystem, and a shorter one in the cluster, are other directories.
+	diskPath := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", diskPath, "tmpfs", 0, ""))
+	defer func() { assert.NoError(t, unix.Unmount(diskPath, unix.MNT_DETACH)) }()
+	for _, boundPath := range []string{diskPath + "/aliases/run", c.getMountPath(0, "run")} {
+		volumePath := t.TempDir()
+		runInDirectory(t, boundPath, "echo outdated > file; touch -d @1 file")
+		require.NoError(t, unix.Mount(boundPath, volumePath, "", unix.MS_BIND, ""))
+		defer func() { assert.NoError(t, unix.Unmount(volumePath, unix.MNT_DETACH)) }()
+		c.runClient("cp", "-r", "--update", argument+"/.snapshots/aliases/run", volumePath)
+		assertContent(t, []byte("old\n"), boundPath+"/file")
+	}
 }
 
 func checkUndeleteAdmitsNoReader(t *testing.T, c *cluster, _, argument, mountedPath string) {

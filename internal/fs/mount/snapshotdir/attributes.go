@@ -94,6 +94,11 @@ func (s *Server) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name st
 			value, err = target.attributes.GetACL(name)
 		case target.isIndex():
 			err = syscall.ENODATA
+		case name == fs.RootOriginXattrName:
+			var root *fs.Attributes
+			if root, err = target.snapshot.GetAttributes(ctx, fs.RootInode); err == nil {
+				value, err = binary.Append(nil, binary.NativeEndian, root.GetOrigin(true))
+			}
 		case name == fs.OriginXattrName:
 			if err = target.checkSnapshot(ctx); err == nil {
 				value, err = binary.Append(nil, binary.NativeEndian, target.attributes.GetOrigin(true))
