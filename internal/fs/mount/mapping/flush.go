@@ -20,6 +20,7 @@ func (f *mappedFile) flushStores(ctx context.Context) error {
 	if !f.mayHaveStores.Load() {
 		return nil
 	}
+	defer f.beginCommitWait(ctx)()
 	f.mutex.Lock()
 	earlierCount := f.startedFlushCount
 	f.mutex.Unlock()

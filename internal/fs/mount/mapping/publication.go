@@ -8,10 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
@@ -104,8 +106,13 @@ func (s *Server) PublishStores(ctx context.Context, inode uint64) error {
 	if err := f.flushStores(ctx); err != nil {
 		return err
 	}
-	if err := waitForAll(ctx, []chan struct{}{f.getLastPublication()}); err != nil {
-		return err
+	// The publication has its own timeout, which the progress of other mounts restarts.
+	if published := f.getLastPublication(); !isClosed(published) {
+		endWait := clock.BeginQueueWait(ctx, time.Now)
+		err := waitForAll(ctx, []chan struct{}{published})
+		if endWait(); err != nil {
+			return err
+		}
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -147,4 +154,13 @@ func (s *Server) PublishAllStores(ctx context.Context) error {
 		return fmt.Errorf("%w: the writeback of mapped pages of inodes %#x failed", unix.EIO, inodes)
 	}
 	return nil
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
 }

@@ -60,6 +60,7 @@ type Server struct {
 	// writebackCount counts the unanswered writebacks.
 	writebackCount atomic.Int32
 	writableFiles  writableFiles
+	commitProgress progressTime
 	// failedInodes has a key for each file with mappedFile.unseenFailure.
 	failedInodes sync.Map
 	// readCount counts the page reads.

@@ -4,7 +4,6 @@ package mapping
 // with that of the file, which needs only the extents. A change of the attributes alone therefore touches no page.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -43,8 +42,8 @@ type updateState struct {
 	isUpdating      bool
 	// updateProgressTime is the start of the running update, or the end of its last step.
 	updateProgressTime time.Time
-	// pageUpdateTime is when an update has last compared or changed the bytes of a page. It needs no mutex.
-	pageUpdateTime atomic.Pointer[time.Time]
+	// pageProgress is when an update has last compared or changed the bytes of a page. It needs no mutex.
+	pageProgress progressTime
 	// blockingStepCount counts the steps of beginBlockingStep, of which the last began at blockingStepTime.
 	blockingStepCount atomic.Int32
 	blockingStepTime  time.Time
@@ -66,7 +65,7 @@ func (f *mappedFile) Refresh(ctx context.Context, version fs.ContentVersion) err
 	}
 	f.followSize(version.Length)
 	if f.mayLackVersion(version) {
-		defer clock.BeginQueueWait(ctx, f.getPageUpdateTime)()
+		defer clock.BeginQueueWait(ctx, f.pageProgress.getTime)()
 		// The end of the mount does not end the context of a subscription.
 		ctx, cancel := f.server.config.NewContext(maxRequestLength)
 		defer cancel()
@@ -122,11 +121,7 @@ func (f *mappedFile) isUpdateStalledLocked(duration time.Duration) bool {
 // recordPageUpdateLocked records progress that also restarts the timeouts of the calls that wait for an update.
 func (f *mappedFile) recordPageUpdateLocked() {
 	f.updateProgressTime = time.Now()
-	f.pageUpdateTime.Store(new(f.updateProgressTime))
-}
-
-func (f *mappedFile) getPageUpdateTime() time.Time {
-	return *cmp.Or(f.pageUpdateTime.Load(), new(time.Time))
+	f.pageProgress.recordProgress()
 }
 
 // beginBlockingStep precedes a step that can wait for the reply to a writeback.
@@ -177,7 +172,7 @@ func (f *mappedFile) runUpdate(ctx context.Context, changed pagereads.Interval, 
 		return nil
 	}
 	defer f.release(ctx)
-	defer clock.BeginQueueWait(ctx, f.getPageUpdateTime)()
+	defer clock.BeginQueueWait(ctx, f.pageProgress.getTime)()
 	if err := f.updateSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -24,6 +25,9 @@ type writebackState struct {
 	commits []*commit
 	// writebacks has a channel for each writeback, which is closed when all its commits have ended.
 	writebacks []chan struct{}
+	// These need no mutex.
+	commitProgress     progressTime
+	runningCommitCount atomic.Int32
 	// lateRetrievals holds the running retrievals whose writebacks have been answered.
 	lateRetrievals map[*retrieval]struct{}
 }
@@ -137,6 +141,7 @@ func (f *mappedFile) queueStoresLocked(credentials fs.Credentials, data []byte, 
 
 // runCommit commits c after the earlier commits of its pages.
 func (f *mappedFile) runCommit(credentials fs.Credentials, c *commit, earlier []chan struct{}) {
+	defer holdCount(&f.runningCommitCount)()
 	ctx, cancel := f.server.config.NewContext(int64(len(c.data)))
 	defer cancel()
 	_ = waitForAll(context.Background(), earlier) // Their timeouts are earlier.
@@ -153,6 +158,7 @@ func (f *mappedFile) runCommit(credentials fs.Credentials, c *commit, earlier []
 	}
 	f.queuePublicationLocked()
 	if err == nil {
+		f.recordCommit()
 		return
 	}
 	f.recordFailureLocked(err)
@@ -184,6 +190,7 @@ func (f *mappedFile) waitForCommits(ctx context.Context, interval pagereads.Inte
 
 // waitForWritebacks returns once the writebacks that have arrived are committed, or recorded as lost.
 func (f *mappedFile) waitForWritebacks(ctx context.Context) error {
+	defer f.beginCommitWait(ctx)()
 	f.mutex.Lock()
 	channels := slices.Clone(f.writebacks)
 	f.mutex.Unlock()
