@@ -113,7 +113,7 @@ func copyFile(ctx context.Context, options copyOptions, cluster *client.Client, 
 		writer = io.MultiWriter(output, progressWriter{bar})
 	}
 	mountedInput, isLocal := input.(*os.File)
-	isInMount := isLocal && info.Mode().IsRegular() && mountedpath.IsInMount(fmt.Sprint("/proc/self/fd/", mountedInput.Fd()))
+	isInMount := isLocal && info.Mode().IsRegular() && mountedpath.MayBeInMount(mountedInput)
 	var digest maphash.Hash
 	if isInMount {
 		writer = io.MultiWriter(writer, &digest)

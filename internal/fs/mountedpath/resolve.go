@@ -2,9 +2,12 @@ package mountedpath
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/base/atomicfile"
 	"github.com/nereidfs/nereid/internal/fs"
@@ -18,6 +21,12 @@ func IsInMount(path string) (isInMount bool) {
 		return err
 	})
 	return isInMount
+}
+
+// MayBeInMount is IsInMount for an open file. It needs no /proc, and is also true if an outage prevents the answer.
+func MayBeInMount(file *os.File) bool {
+	_, err := unix.Fgetxattr(int(file.Fd()), fs.OriginXattrName, nil)
+	return err == nil || errors.Is(err, unix.EIO)
 }
 
 // IsEntryInMount is IsInMount for the directory that holds the last name of path.
