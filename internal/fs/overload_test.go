@@ -1,6 +1,7 @@
 package fs_test
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -124,6 +125,17 @@ func TestSubscriberWithOnlyLateGrantsBlocksNoWriter(t *testing.T) {
 		raiseLatency(cluster, 2200*time.Millisecond)
 		require.True(t, cache.set.HasExpired())
 		appendAndCheck(t, file, cache)
+	})
+}
+
+func TestWaitForAGrantFailsIfEachEndsBeforeItArrives(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cache := addSlowCache(cluster, cluster.openClient())
+		raiseLatency(cluster, 2200*time.Millisecond)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.AfterFunc(10*kvclient.DefaultTimeout, cancel).Stop()
+		_, err := cache.set.Confirm(ctx, fs.ContentVersion{}, true)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
 

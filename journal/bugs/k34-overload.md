@@ -58,13 +58,21 @@ A proxy delayed every connection of three real nodes and two mounts. No call gav
 | 1.4 s, suddenly | 75, then 42 | 73, then 42 | 93 | Waits | Waits |
 | 2 s | 58, then waits | 58, then waits | Waits | Waits | Waits |
 
-**The wait is not fixed.** By calculation, a renewal takes 5.6 s at 1.4 s, which is about the longest grant. A longer grant would only move that limit, so a fix needs a size cache that works without a subscription.
+By calculation, a renewal takes 5.6 s at 1.4 s, which is about the longest grant.
 
-## Slow prepares (T233, not fixed)
+**The wait is now bounded.** `Subscription.Confirm` repeated its request for as long as each grant had ended on arrival. At that delay every request is slow, so the end of any earlier request to the node restarted its timeout. Now only the first four requests with each longer extension are [progress](../design/progress.md). `TestWaitForAGrantFailsIfEachEndsBeforeItArrives` covers it. `long_delay_hangs_calls.py` makes eleven kinds of call, here with one run each:
 
-On 60 nodes with no fault, `bench populate` failed with `context deadline exceeded`. One node's prepares took 3 to 17 s to replicate. `attemptTimeout` grows only with round trips, so coordinators ended each attempt after 4.5 to 7.5 s and repeated it until the client's timeout. This is from the logs, and was not reproduced.
+| One-way delay | Before | After |
+|---|---|---|
+| 1 s | All succeed, within 81 s | The same |
+| 1.4 s | `open`, a truncation and two writes still wait after 325 s | They give `EIO` after 73 to 148 s. The other seven succeed within 62 s. |
+| 2 s | Ten give `EIO` after 254 s at most. The cause was not traced. | Not run again |
 
-A doubling timeout [was rejected before](../design/lock-waiter-groups.md). A prepare could instead report progress while its range applies earlier entries. That was not built.
+**Those calls still fail,** although every range has its majority. A longer grant would only move that limit, so their success needs a size cache that works without a subscription.
+
+## Slow prepares
+
+That is [T233](t233-slow-prepares.md).
 
 ## Expiring subscriptions
 

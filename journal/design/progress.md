@@ -27,7 +27,7 @@ A node reports both once a second, and before the response. They cross any numbe
 | | Its earlier requests to the node | Each slow one that succeeds |
 | | A repetition after a conflict | Only that of its own steps. The reservation bounds their number. |
 | | A repetition after the node has timed out | None: it would complete the same steps again |
-| | A subscription's grant | See K34 |
+| | A subscription's grant | That of its first four requests with each longer extension. Later ones get grants that are as useless. |
 | | The subscribers of a change | None. Their grants end within seconds. |
 | Connection | Its request or its response, which arrive slowly | Their bytes |
 | | Room among the calls in progress, after a refusal | Each admitted call that succeeds |

@@ -110,6 +110,7 @@ func (s *Subscription) Confirm(ctx context.Context, observed wire.HeaderVersion,
 	// The timeout includes the wait for requestSlot, which each earlier caller can hold for a whole timeout.
 	ctx, cancel := clock.WithCallTimeout(ctx, s.client.timeout)
 	defer cancel()
+	var wait grantWait
 	for retry := (retryState{}); ; {
 		if latest, isConfirmed := s.tryConfirm(observed, needsEveryChange); isConfirmed {
 			return latest, nil
@@ -117,6 +118,7 @@ func (s *Subscription) Confirm(ctx context.Context, observed wire.HeaderVersion,
 		if err := retry.wait(ctx); err != nil {
 			return wire.HeaderVersion{}, fmt.Errorf("subscribe to group %#x: %w", s.key.group, err)
 		}
+		ctx := s.beginGrantRequest(ctx, &wait)
 		if err := s.requestSlot.Lock(ctx); err != nil {
 			return wire.HeaderVersion{}, fmt.Errorf("%w: subscribe to group %#x: %w", ErrUnavailable, s.key.group, err)
 		}

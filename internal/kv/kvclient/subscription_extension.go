@@ -1,8 +1,10 @@
 package kvclient
 
 import (
+	"context"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -61,6 +63,27 @@ func (e *extensionState) observeRegistration(extension, margin time.Duration) {
 // needsRegistration reports whether the requests cannot have the desired durations yet, or the key has longer ones.
 func (e *extensionState) needsRegistration() bool {
 	return e.desiredExtension != e.storedExtension || e.desiredMargin != e.storedMargin || e.desiredMargin != e.margin
+}
+
+// grantWait is the state of one call that waits for a usable grant.
+type grantWait struct {
+	// requestCount counts the requests of the call since it has seen maxExtension.
+	requestCount int
+	maxExtension time.Duration
+}
+
+// beginGrantRequest returns the context for the next request of a call. If the round trips are so long that each grant ends before
+// it arrives, all requests succeed and achieve nothing. They are progress only as long as they can lead to a longer extension.
+func (s *Subscription) beginGrantRequest(ctx context.Context, wait *grantWait) context.Context {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.extension > wait.maxExtension {
+		*wait = grantWait{maxExtension: s.extension}
+	}
+	if wait.requestCount++; wait.requestCount > minRenewalSeriesLength+1 {
+		ctx, _ = clock.WithSeparateCallProgress(ctx)
+	}
+	return ctx
 }
 
 // addMargin returns what the leader adds to a grant for extension and margin.
