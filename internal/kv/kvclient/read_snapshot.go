@@ -38,7 +38,7 @@ type ReadSnapshot struct {
 
 // Hold returns a snapshot of the groups [firstGroup, lastGroup]. The caller releases it.
 func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*ReadSnapshot, error) {
-	snapshot := c.startSnapshot(firstGroup, lastGroup)
+	snapshot := c.startSnapshot(wire.MakeHoldID(rand.Uint64()), firstGroup, lastGroup)
 	timestamp, rangeCount, err := snapshot.sendToRanges(ctx, wire.HoldRequest_ACQUIRE)
 	snapshot.chosenTimestamp.Store(timestamp)
 	// The renewal raises every range's clock to timestamp, so that no later commit falls below it.
@@ -54,9 +54,9 @@ func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*ReadS
 }
 
 // startSnapshot starts the renewals of a hold that the caller acquires.
-func (c *Client) startSnapshot(firstGroup, lastGroup uint64) *ReadSnapshot {
+func (c *Client) startSnapshot(holdID, firstGroup, lastGroup uint64) *ReadSnapshot {
 	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
-	snapshot := &ReadSnapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal, released: make(chan struct{})}
+	snapshot := &ReadSnapshot{client: c, holdID: holdID, firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal, released: make(chan struct{})}
 	c.startBackground(func() { snapshot.renewUntilReleased(renewalContext) })
 	return snapshot
 }

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -46,7 +47,8 @@ func (c *Client) joinHold(group uint64) *sharedHold {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.holds[group]) < maxSharedHoldCount {
-		t.holds[group] = append(t.holds[group], &sharedHold{owner: c.startSnapshot(group, group)})
+		holdID := wire.MakeShareableHoldID(rand.Uint64(), c.observedTimestamp.Load())
+		t.holds[group] = append(t.holds[group], &sharedHold{owner: c.startSnapshot(holdID, group, group)})
 	}
 	hold := t.holds[group][len(t.holds[group])-1]
 	hold.userCount++

@@ -32,6 +32,10 @@ type rangeServer struct {
 	load          loadMeter
 	maintenance   maintenanceState
 	markScans     markScanState
+	// pendingHoldCount counts the acquisitions of new shareable holds that are in progress.
+	pendingHoldCount atomic.Int64
+	// expiringHoldIDs has a key for each hold from the planning of its expiry until that has been applied.
+	expiringHoldIDs sync.Map
 	// inlineBytes is limited by maxRangeInlineBytes.
 	inlineBytes atomic.Int64
 	// continuations has one proposer for each continuation, so that other commands alternate with its steps.

@@ -154,7 +154,7 @@ func (r *rangeServer) planRecovery(firstGroup uint64, limits sweepLimits) []swee
 	}
 	for _, hold := range r.GetState().Holds {
 		if hold.RenewalTimestamp < limits.holdTimestamp {
-			propose(newReleaseCommand(firstGroup, hold.HoldId))
+			tasks = append(tasks, r.planHoldExpiry(firstGroup, hold.HoldId))
 		}
 	}
 	for record := range r.ListCommitRecords() {

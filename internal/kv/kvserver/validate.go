@@ -35,6 +35,9 @@ func validateRequest(request *wire.RangeRequest) error {
 		if _, isKnown := wire.HoldRequest_Action_name[int32(body.Hold.Action)]; !isKnown || body.Hold.LastGroup < request.Group {
 			return fmt.Errorf("hold action %d on groups [%#x, %#x] is invalid", body.Hold.Action, request.Group, body.Hold.LastGroup)
 		}
+		if wire.IsCommonHoldID(body.Hold.HoldId) {
+			return fmt.Errorf("hold ID %#x is reserved for a common hold", body.Hold.HoldId)
+		}
 	case *wire.RangeRequest_Prepare:
 		return validatePrepare(request.Group, body.Prepare)
 	case *wire.RangeRequest_Resolve:
