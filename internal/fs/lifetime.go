@@ -48,3 +48,17 @@ func runDetached(ctx context.Context, step func(context.Context) error) error {
 	}
 	return <-result
 }
+
+// detachUnlessAbandoned is detachFromCall for a step that also ends if ctx ends with ErrCallAbandoned.
+func detachUnlessAbandoned(ctx context.Context) (context.Context, context.CancelFunc) {
+	detached, cancel := detachFromCall(ctx)
+	stop := context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), ErrCallAbandoned) {
+			cancel()
+		}
+	})
+	return detached, func() {
+		stop()
+		cancel()
+	}
+}

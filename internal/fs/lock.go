@@ -137,25 +137,11 @@ func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
 		detection = file.resumeDetection(lock)
 		defer func() { detection.endCall(GetErrno(err) == syscall.EINTR) }()
 	}
-	tableTimestamp, err := file.attemptLock(ctx, lock)
+	tableTimestamp, err := file.attemptLock(ctx, lock, waits)
 	if waits && GetErrno(err) == syscall.EAGAIN {
 		err = file.waitForLock(ctx, lock, tableTimestamp, detection)
 	}
 	return err
-}
-
-// attemptLock runs trySetLock to its end, because an interruption must not leave the outcome unknown.
-func (file *File) attemptLock(ctx context.Context, lock Lock) (tableTimestamp int64, err error) {
-	ctx, cancel := detachFromCall(ctx)
-	defer cancel()
-	err = file.open.runExclusively(ctx, func(ctx context.Context) (err error) {
-		tableTimestamp, err = file.trySetLock(ctx, lock)
-		return err
-	})
-	if lock.Type != LockUnlock && (err == nil || isUnavailable(err)) {
-		file.open.lockWaiters.bypassQueues(lock.Owner)
-	}
-	return tableTimestamp, err
 }
 
 // trySetLock needs the inode's semaphore. With EAGAIN it returns the version of the table that had the conflict.
@@ -208,6 +194,8 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 	switch {
 	case err == nil && !table.HasOwner(request.Owner):
 		f.openTable.removeOwner(file.open, request.Owner)
+	case isUnavailable(err) && isLockInterrupted(ctx):
+		f.openTable.scheduleUndo(file.open, request.Owner)
 	case err == nil && !hasConflict, isUnavailable(err):
 		f.openTable.recordLock(file, request, lock.IsAttachment, err == nil)
 		file.recordSharedMemoryUser(request.Owner, lock)

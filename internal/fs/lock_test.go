@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/locktable"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 )
 
 func exclusiveFlock(owner uint64) fs.Lock {
@@ -114,6 +120,58 @@ func TestInterruptedWaitLeavesNoLock(t *testing.T) {
 		conflict, err := holder.FindConflictingLock(t.Context(), exclusiveFlock(2))
 		require.NoError(t, err)
 		assert.Nil(t, conflict)
+	})
+}
+
+// startLockInOutage begins a blocking request of owner 1 whose commit applies, but whose responses are lost until the result is called.
+func startLockInOutage(ctx context.Context, cluster *testCluster, client *testClient, file *fs.File, lock fs.Lock) (result <-chan error, endOutage func()) {
+	cluster.Network.SetMessageFaults(memnet.MessageFaults{DropResponseProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+		return source == client.process.Name && method == kvclient.MethodExecute
+	}})
+	result = startCall(func() error { return file.SetLock(ctx, lock, true) })
+	cluster.WaitUntil("the commit has applied", func() bool {
+		table, err := locktable.Decode(cluster.getValue(file.GetInode(), schema.LockTableKey()).GetData())
+		return err == nil && slices.ContainsFunc(table, func(held locktable.Lock) bool { return held.Type == lock.Type })
+	})
+	return result, func() { cluster.Network.SetMessageFaults(memnet.MessageFaults{}) }
+}
+
+func TestInterruptionEndsALockCallInAnOutageAndLeavesNoLock(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		file, other := client.openFile("file"), cluster.openClient().openFile("file")
+		// These cache the lock table, so the next request commits without a read.
+		require.NoError(t, file.SetLock(t.Context(), exclusiveFlock(1), false))
+		require.NoError(t, file.SetLock(t.Context(), fs.Lock{IsFlock: true, Owner: 1}, false))
+		require.NoError(t, file.SetLock(t.Context(), fs.Lock{Type: fs.LockRead, Owner: 2}, false))
+		ctx, cancel := context.WithCancel(t.Context())
+		result, endOutage := startLockInOutage(ctx, cluster, client, file, exclusiveFlock(1))
+		cancel()
+		startTime := time.Now()
+		assertErrno(t, syscall.EINTR, <-result)
+		assert.Less(t, time.Since(startTime), 3*time.Second, "virtual time")
+		endOutage()
+		ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, other.SetLock(ctx, exclusiveFlock(1), true))
+		assertErrno(t, syscall.EAGAIN, other.SetLock(ctx, fs.Lock{Type: fs.LockWrite, Owner: 2}, false))
+	})
+}
+
+func TestAbandonedLockConversionEndsInAnOutageAndIsReleasedByClose(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		file, other := client.openFile("file"), cluster.openClient().openFile("file")
+		require.NoError(t, file.SetLock(t.Context(), fs.Lock{Type: fs.LockRead, IsFlock: true, Owner: 1}, false))
+		ctx, cancel := context.WithCancelCause(t.Context())
+		result, endOutage := startLockInOutage(ctx, cluster, client, file, exclusiveFlock(1))
+		cancel(fs.ErrCallAbandoned)
+		startTime := time.Now()
+		require.Error(t, <-result)
+		assert.Less(t, time.Since(startTime), time.Second, "virtual time")
+		endOutage()
+		require.NoError(t, file.Close(t.Context()))
+		require.NoError(t, other.SetLock(t.Context(), exclusiveFlock(1), false))
 	})
 }
 

@@ -122,7 +122,7 @@ func (file *File) waitForLock(ctx context.Context, lock Lock, tableTimestamp int
 		} else if err != nil {
 			return fmt.Errorf("wait for a lock on inode %#x ended: %w", file.GetInode(), syscall.EINTR)
 		}
-		if tableTimestamp, err = file.attemptLock(ctx, lock); GetErrno(err) != syscall.EAGAIN {
+		if tableTimestamp, err = file.attemptLock(ctx, lock, true); GetErrno(err) != syscall.EAGAIN {
 			return err
 		}
 	}

@@ -250,6 +250,13 @@ func (t *openTable) recordLock(file *File, request locktable.Lock, isAttachment,
 	}
 }
 
+// scheduleUndo follows a request that may have given owner its first lock, although its caller is told that it has not.
+func (t *openTable) scheduleUndo(open *openInode, owner locktable.Owner) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.scheduledReleases = append(open.scheduledReleases, lockRelease{owner: owner, isClose: true})
+}
+
 // listRetainedLocks returns the locks of its owner that release must keep.
 func (t *openTable) listRetainedLocks(open *openInode, release lockRelease) (retained []locktable.Lock) {
 	t.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 // errInterrupted reports that a signal ended the wait for a lock.
@@ -41,9 +42,13 @@ func (s *server) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status
 	}
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
+	threadID := input.Pid
 	go func() {
 		select {
 		case <-interrupt:
+			if caller.IsBeingKilled(threadID) {
+				cancel(errChangeAbandoned)
+			}
 			cancel(errInterrupted)
 		case <-ctx.Done():
 		}
@@ -51,7 +56,7 @@ func (s *server) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status
 	lock := decodeLock(input)
 	lock.DetectsDeadlock = !lock.IsFlock && s.inspector.IsWaitingForProcessLock(input.Pid)
 	err := s.setLock(ctx, input.Pid, handle, lock, true)
-	if errors.Is(err, unix.EINTR) && ctx.Err() != nil {
+	if errors.Is(err, unix.EINTR) && ctx.Err() != nil || err != nil && errors.Is(context.Cause(ctx), errChangeAbandoned) {
 		err = context.Cause(ctx)
 	}
 	return s.getStatus(&input.InHeader, err)
