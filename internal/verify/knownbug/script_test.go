@@ -69,6 +69,7 @@ var fixedBugIDs = map[string]string{
 	"starved_readers_delay_expiry":                    "T164",
 	"fsck_waits_for_replaced_disk":                    "T216",
 	"sidecar_copy_refused":                            "T85",
+	"long_delay_hangs_calls":                          "K34",
 	"delay_fails_first_write":                         "K34",
 	"full_nodes_hand_over_nothing":                    "T64",
 	"full_nodes_hand_over_nothing RETURN_COUNT=2":     "T64",
