@@ -17,3 +17,4 @@ A local truncation sufficed if the mount stalled for about a second. `TestTrunca
 An expiry just after the reply to a truncation also sufficed. It kept the read from ending, waited 0.4 s for the truncation, and then inflated the size. It now lets the reads end during that wait, and drops the pages again afterwards.
 
 **Tests.** `TestSpliceBesideAllocationsOutlastsAnExpiry`, `TestPageReadEndsWhileAnExpiryWaitsForATruncation`.
+`remote_truncation_interrupts_splice.py` is the expected failure of what remains with the size cache.

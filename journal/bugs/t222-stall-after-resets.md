@@ -11,3 +11,5 @@
 **What failed.** Those runs also counted a wait only for the connection that received bytes (cbb39b2, with its test). That ended the growth of the timeout, but `TestKeyWaitsForTheCreditOfASaturatedMember` then failed 3 of 20 runs instead of 0 of 30, so it was removed. The runs were not repeated.
 
 **Packets dropped without a reset.** The wait still raises the peer's delay, which spares a saturated link its false suspicions. The connection's own failure timeout now uses only the delay at the start of its wait, or the waits of other connections. In virtual time it is replaced within 5.7 s instead of 10 to 30 s (`TestHalfOpenConnectionDoesNotProlongItsOwnTimeout`), and the test of the saturated member passed 51 of 51 runs.
+
+**Still open:** that stall exceeds the promised 2 s. `TestHalfOpenConnectionCausesNoLongStall` is an expected failure.

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // discardingConnection loses what is written to it while isDiscarding is true, and reports no error.
@@ -32,29 +34,47 @@ func TestHalfOpenConnectionDoesNotProlongItsOwnTimeout(t *testing.T) {
 	for name, isEstablished := range map[string]bool{"in its handshake": false, "established": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				var dialCount atomic.Int64
-				var isDiscarding atomic.Bool
-				f.client = f.startClient(dialHook{f.network.NewEndpoint("client"), func(connection net.Conn) net.Conn {
-					if dialCount.Add(1) == 2 {
-						return discardingConnection{connection, &isDiscarding}
-					}
-					return connection
-				}})
-				require.NoError(t, f.call(methodBulkEcho))
-				if isEstablished {
-					require.NoError(t, f.call(methodEcho))
-				}
-				advanceTime(time.Second)
-
-				isDiscarding.Store(true)
-				startTime := time.Now()
-				for f.call(methodEcho) != nil && time.Since(startTime) < time.Minute {
-					advanceTime(10 * time.Millisecond)
-				}
-				require.LessOrEqual(t, time.Since(startTime), detector.FailureTimeout.Base+detectionLimit)
+				require.LessOrEqual(t, measureHalfOpenStall(t, f, isEstablished), detector.FailureTimeout.Base+detectionLimit)
 			})
 		})
 	}
+}
+
+// measureHalfOpenStall discards the bytes of the second of two connections to a peer, and returns the time until a call of its class succeeds.
+func measureHalfOpenStall(t *testing.T, f *fixture, isEstablished bool) time.Duration {
+	var dialCount atomic.Int64
+	var isDiscarding atomic.Bool
+	f.client = f.startClient(dialHook{f.network.NewEndpoint("client"), func(connection net.Conn) net.Conn {
+		if dialCount.Add(1) == 2 {
+			return discardingConnection{connection, &isDiscarding}
+		}
+		return connection
+	}})
+	require.NoError(t, f.call(methodBulkEcho))
+	if isEstablished {
+		require.NoError(t, f.call(methodEcho))
+	}
+	advanceTime(time.Second)
+
+	isDiscarding.Store(true)
+	startTime := time.Now()
+	for f.call(methodEcho) != nil && time.Since(startTime) < time.Minute {
+		advanceTime(10 * time.Millisecond)
+	}
+	return time.Since(startTime)
+}
+
+func TestHalfOpenConnectionCausesNoLongStall(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const maxStall = 2 * time.Second
+		stall := measureHalfOpenStall(t, f, true)
+		knownbug.ExpectFailure(t, "T222", func() error {
+			if stall >= maxStall {
+				return fmt.Errorf("calls stalled for %v, expected less than %v", stall, maxStall)
+			}
+			return nil
+		})
+	})
 }
 
 // dropWithoutReset removes the server's end of connection, and sends no packet about that.

@@ -28,6 +28,7 @@ var bugIDs = map[string]string{
 	"quota_unenforced_in_partial_outage":    "U35",
 	"transactions_exhaust_mount_memory":     "U39",
 	"closed_file_refuses_flock":             "U50",
+	"copy_after_outage_fails":               "T223",
 	"deadlock_across_two_mounts":            "T235",
 	"revoked_mount_reads_snapshot":          "T239",
 	"clone_credential_writes_original":      "T242",
@@ -40,6 +41,7 @@ var intermittentBugIDs = map[string]string{
 	"stopped_mount_stale_mapping DIRTY_PAGE_COUNT=8192": "K15",
 	"killed_mount_shortens_committed_write":             "K13",
 	"closed_gate_kill_gives_eperm":                      "T232",
+	"remote_truncation_interrupts_splice":               "N36",
 	// The snapshot must precede the reclamation, which starts about 5 s after the removal.
 	"snapshot_retains_earlier_deletions": "U30",
 	// Four commands must end within 5 s after the mount's start.
