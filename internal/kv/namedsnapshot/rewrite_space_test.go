@@ -21,26 +21,17 @@ const (
 	smallDiskBytes = 128 * mebibyte
 )
 
-// runOnSmallDisks passes fileCount files of 1 MiB.
-func runOnSmallDisks(t *testing.T, nodeCount, fileCount int, test func(*testing.T, *fixture, []*testFile)) {
-	config := testcluster.Config{
-		NodeCount: nodeCount, DataRangeCount: 30, CodedRangeCount: 1, RunsPlacement: true, UsesRealDirectories: true,
-		ConfigureNode: func(_ int, config *node.Config) { config.CapacityBytes = smallDiskBytes },
-	}
-	runWithFixture(t, config, func(t *testing.T, f *fixture) {
-		var files []*testFile
-		for index := range fileCount {
-			files = append(files, f.createFile(fmt.Sprint(index), mebibyte))
-		}
-		time.Sleep(10 * time.Second)
-		test(t, f, files)
-	})
+// runOnSmallDisks starts three nodes with one data range, which is never split, so three nodes store all copies.
+func runOnSmallDisks(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithFixture(t, testcluster.Config{
+		MetadataRangeCount: 1, DataRangeCount: 1, CodedRangeCount: 1, RunsPlacement: true, UsesRealDirectories: true,
+		ConfigureNode: func(_ int, config *node.Config) { config.CapacityBytes, config.SplitBytes = smallDiskBytes, 1<<30 },
+	}, test)
 }
 
-// requireSpaceAfter lets the background work run for duration.
-func (f *fixture) requireSpaceAfter(duration time.Duration) {
+// requireSpace requires that no rewrite has used the last 12 MiB of a node.
+func (f *fixture) requireSpace() {
 	f.t.Helper()
-	time.Sleep(duration)
 	for _, status := range f.GetStatus().Nodes {
 		require.GreaterOrEqual(f.t, status.AvailableBytes, uint64(12*mebibyte), status.Address)
 	}
@@ -56,31 +47,25 @@ func (f *fixture) countChunkBytes(space wire.Space) (byteCount int) {
 }
 
 func TestCodingUnderAScheduleLeavesSpaceAndFinishes(t *testing.T) {
-	runOnSmallDisks(t, 5, 136, func(t *testing.T, f *fixture, files []*testFile) {
+	runOnSmallDisks(t, func(t *testing.T, f *fixture) {
+		const largeBytes, smallBytes = 78 * mebibyte, 4 * mebibyte
+		large, small := f.createFile("large", largeBytes), f.createFile("small", smallBytes)
 		require.NoError(t, f.catalog.SetSchedule(t.Context(), &wire.SnapshotSchedule{HourlyCount: 1}))
 		f.waitForSnapshots("hourly-2000-01-01T00")
-		f.AddNode()
-		f.WaitUntil("the coding has begun", func() bool {
-			time.Sleep(time.Second)
-			return f.countChunkBytes(wire.SpaceCoded) > 0
-		})
-		f.requireSpaceAfter(40 * time.Second)
-		require.Less(t, f.countChunkBytes(wire.SpaceCoded), len(files)*mebibyte, "the duplicates of all files would not fit")
-		snapshot := f.readCatalog().Snapshots[0]
-		for _, file := range files {
-			f.requireContent(snapshot, file.GetInode(), file.expected)
+		for range 3 {
+			f.AddNode()
 		}
+		f.waitForChunks("the coding has begun", func() bool { return f.countChunkBytes(wire.SpaceCoded) > 0 })
+		time.Sleep(12 * time.Second)
+		f.requireSpace()
+		require.Less(t, f.countChunkBytes(wire.SpaceCoded), largeBytes+smallBytes, "the duplicates of all chunks would not fit")
+		f.requireContent(f.readCatalog().Snapshots[0], small.GetInode(), small.expected)
 
-		for hour := 1; f.countChunkBytes(wire.SpaceReplicated) > 0; hour++ {
-			require.Less(t, hour, 8, "each rotation frees the space for the next part")
-			f.advanceClocks(time.Hour)
-			f.waitForSnapshots(fmt.Sprintf("hourly-2000-01-01T%02d", hour))
-			f.requireSpaceAfter(50 * time.Second)
-		}
-		snapshot = f.readCatalog().Snapshots[0]
-		for _, file := range files {
-			f.requireContent(snapshot, file.GetInode(), file.expected)
-		}
+		f.advanceClocks(time.Hour)
+		f.waitForSnapshots("hourly-2000-01-01T01")
+		f.waitForChunks("the rotation has freed the space for the rest", func() bool { return f.countChunkBytes(wire.SpaceCoded) >= largeBytes+smallBytes })
+		f.requireSpace()
+		f.requireContent(f.readCatalog().Snapshots[0], large.GetInode(), large.expected)
 	})
 }
 
@@ -106,18 +91,24 @@ func TestSnapshotKeepsNoSecondCopyOfCodedBytes(t *testing.T) {
 }
 
 func TestMergeOfRetainedChunksWaitsForTheDeletionOfTheirSnapshot(t *testing.T) {
-	runOnSmallDisks(t, 3, 93, func(t *testing.T, f *fixture, files []*testFile) {
-		const truncatedLength = 480 << 10
+	runOnSmallDisks(t, func(t *testing.T, f *fixture) {
+		// Each node then has between 16 and 22 MiB, so only the snapshot prevents the merges.
+		const unchangedBytes, truncatedCount, truncatedLength = 84 * mebibyte, 8, 480 << 10
+		f.createFile("unchanged", unchangedBytes)
+		var files []*testFile
+		for index := range truncatedCount {
+			files = append(files, f.createFile(fmt.Sprint(index), mebibyte))
+		}
 		snapshot := f.createSnapshot("snapshot")
 		for _, file := range files {
 			file.truncateTo(truncatedLength)
 		}
-		f.requireSpaceAfter(20 * time.Second)
-		require.Equal(t, len(files)*mebibyte, f.countChunkBytes(wire.SpaceReplicated))
+		time.Sleep(10 * time.Second)
+		require.Equal(t, unchangedBytes+truncatedCount*mebibyte, f.countChunkBytes(wire.SpaceReplicated))
 		f.requireContent(snapshot, files[0].GetInode(), files[0].expected)
 
 		f.deleteSnapshot("snapshot")
-		f.waitForChunkBytes(len(files) * truncatedLength)
+		f.waitForChunkBytes(unchangedBytes + truncatedCount*truncatedLength)
 	})
 }
 
@@ -142,10 +133,15 @@ func (file *testFile) truncateTo(length int64) {
 	require.NoError(f.t, err)
 }
 
+func (f *fixture) waitForChunks(description string, condition func() bool) {
+	f.t.Helper()
+	f.WaitUntil(description, func() bool {
+		time.Sleep(2 * time.Second)
+		return condition()
+	})
+}
+
 func (f *fixture) waitForChunkBytes(expected int) {
 	f.t.Helper()
-	f.WaitUntil(fmt.Sprintf("the chunks have %d bytes", expected), func() bool {
-		time.Sleep(time.Second)
-		return f.countChunkBytes(wire.SpaceReplicated) == expected
-	})
+	f.waitForChunks(fmt.Sprintf("the chunks have %d bytes", expected), func() bool { return f.countChunkBytes(wire.SpaceReplicated) == expected })
 }
