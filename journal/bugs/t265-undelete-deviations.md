@@ -10,6 +10,6 @@
 | T267 | Restored files were readable below a recreated ancestor of the destination, or in place of a directory of mode 0711 | Only the directories of the copy, and only their search bits, were compared | The ancestors and the read bits count too | `readers` |
 | T267 | A user's read-only directory lost its set-group-ID bit | The temporary `chmod` by a user outside its group clears it | That path fails instead | `setgid` |
 
-**What failed.** The first fix of T266 accepted any bind mount whose path ended that of the source, so an update of an unrelated directory, even of a local disk, skipped its older files. A second independent test found that. A mount now reports the identity of its root too.
+**What failed.** The first fix of T266 accepted any bind mount whose path ended that of the source, so an update of an unrelated directory, even of a local disk, skipped its older files. A second independent test found that. A mount now reports the identity of its root too. The same test found that the path of a `nereid:` source was still taken from its text there, so it is now built from its ancestors.
 
 **Still open (T267).** A recreated directory that a user has given the mode 1700 is taken for that of an interrupted copy. The subtest `sticky` shows it. A second mark, such as a fixed access time, would have to be part of the `mkdir`, which a mount cannot offer.

@@ -67,10 +67,15 @@ func compareAncestors(ctx context.Context, source, destination Location) (isRest
 
 // hasSameClusterPath reports whether source, without the components that name its snapshot, has the path of destination in the same cluster.
 func hasSameClusterPath(ctx context.Context, source, destination Location) (bool, error) {
-	sourceRoot, sourcePath, sourceErr := source.findClusterPath(ctx)
+	if !source.isLocal && !destination.isLocal { // Nothing hides their ancestors.
+		return false, nil
+	}
 	destinationRoot, destinationPath, err := destination.findClusterPath(ctx)
-	isSamePath := destinationPath != "" && snapshotComponents.ReplaceAllString(sourcePath, "") == destinationPath
-	return isSamePath && sourceRoot.IsSnapshotOf(destinationRoot), errors.Join(sourceErr, err)
+	if err != nil || destinationPath == "" {
+		return false, err
+	}
+	sourceRoot, sourcePath, err := source.findClusterPath(ctx)
+	return snapshotComponents.ReplaceAllString(sourcePath, "") == destinationPath && sourceRoot.IsSnapshotOf(destinationRoot), err
 }
 
 var snapshotComponents = regexp.MustCompile("/" + regexp.QuoteMeta(fs.SnapshotDirectoryName) + "/[^/]+")

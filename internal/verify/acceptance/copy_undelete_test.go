@@ -252,10 +252,16 @@ func checkUndeleteThroughAnotherPath(t *testing.T, c *cluster, localPath, argume
 	require.NoError(t, os.Mkdir(localPath, 0o755))
 	require.NoError(t, unix.Mount(mountedPath+"/run", localPath, "", unix.MS_BIND, ""))
 	defer func() { assert.NoError(t, unix.Unmount(localPath, unix.MNT_DETACH)) }()
-	for _, paths := range [][2]string{{"run", argument + "/latest"}, {"latest", argument + "/run"}, {"run", localPath}} {
+	for _, paths := range [][2]string{{"run", argument + "/latest"}, {"latest", argument + "/run"}, {"run", localPath}, {"latest", localPath}} {
 		c.runClient("cp", "-r", "--update", argument+"/.snapshots/aliases/"+paths[0], paths[1])
 		assertContent(t, []byte("new\n"), mountedPath+"/run/file")
 	}
+
+	boundSourcePath := t.TempDir()
+	require.NoError(t, unix.Mount(mountedPath+"/.snapshots/aliases/run", boundSourcePath, "", unix.MS_BIND, ""))
+	defer func() { assert.NoError(t, unix.Unmount(boundSourcePath, unix.MNT_DETACH)) }()
+	c.runClient("cp", "-r", "--update", boundSourcePath, argument+"/latest")
+	assertContent(t, []byte("new\n"), mountedPath+"/run/file")
 
 	// The same path on another filesystem, and a shorter one in the cluster, are other directories.
 	diskPath := t.TempDir()
