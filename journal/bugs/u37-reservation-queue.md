@@ -4,7 +4,7 @@
 
 **Cause.** The wait for a reservation announced no progress, and only commits of over 1 s counted for a range.
 
-**Fix.** Each release by a holder and each commit of the key is an advance of its queue ([the rule](../design/progress.md)). An expiry is none. `contended_name_times_out.py` then had no error in 6,049 calls, of up to 61 s, in one run.
+**Fix.** Each release by a holder and each commit of the key is an advance of its queue ([the rule](../design/progress.md)). An expiry is none. `contended_name_times_out.py` then had no error in 6,049 calls, of up to 61 s, in one run. The release had 896 errors.
 
 **What failed.** When every reservation expired, waiters still timed out. An expiry makes all of them repeat their requests, which deleted the queue just before the commit arrived. The queue now outlasts an expiry by 1 s.
 
