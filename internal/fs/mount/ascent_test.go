@@ -3,6 +3,7 @@ package mount_test
 import (
 	"errors"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -175,4 +176,28 @@ func TestNoKindOfCallReachesFormerParent(t *testing.T) {
 		}
 		require.NoError(t, unix.Chdir("/"))
 	})
+}
+
+// A placeholder needs the lock of the former parent.
+func TestCallsWithoutParentStepNeedNoPlaceholder(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		_, moved := openMovedDirectory(t, mounts, "parent")
+		require.NoError(t, errors.Join(os.Symlink("../parent", mounts[0]+"/parent/link"), unix.Access(mounts[0]+"/parent/link", unix.F_OK), unix.Fchdir(moved)))
+		require.NoError(t, errors.Join(unix.Statfs("child", new(unix.Statfs_t)), unix.Chmod("child", 0o700), unix.Rename("child", "renamed")))
+		path, err := os.Readlink("/proc/self/cwd")
+		require.NoError(t, err)
+		assert.NotContains(t, path, ".nereid-moved-")
+		require.NoError(t, unix.Chdir("/"))
+	})
+}
+
+func TestBindMountLeavesPlaceholderWithItsDirectory(t *testing.T) {
+	mounts := startHiddenUserPair(t)
+	bindMarker(t, mounts[0]+"/old/job/child", "content")
+	moved := openFile(t, mounts[0]+"/old/job", unix.O_DIRECTORY)
+	require.NoError(t, unix.Rename(mounts[1]+"/old/job", mounts[1]+"/job"))
+	runAsUser(t, hiddenUserID, nil, func() { assert.NoError(t, unix.Fstat(moved, new(unix.Stat_t))) })
+	require.NoError(t, repeatCall(t, func() error { return unix.Access(mounts[0]+"/job/child/marker", unix.F_OK) }))
 }

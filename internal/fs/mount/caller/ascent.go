@@ -33,18 +33,40 @@ var revealingCalls = slices.Concat(permissionOnlyCalls, []int64{
 	unix.SYS_FSTAT, unix.SYS_FCHDIR, unix.SYS_GETDENTS64, unix.SYS_LSEEK, unix.SYS_IOCTL, unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_FGETXATTR,
 })
 
+// otherPathCalls resolve only a path in one of their first two arguments, and MayBeAscending does not recognize them.
+var otherPathCalls = slices.Concat(legacyOtherPathCalls, []int64{
+	unix.SYS_STATFS, unix.SYS_INOTIFY_ADD_WATCH, unix.SYS_FCHMODAT2, unix.SYS_CHROOT, unix.SYS_NAME_TO_HANDLE_AT, unix.SYS_OPEN_TREE,
+})
+
+// CallID is equal for all requests of one call, and for a later call with the same registers. It is zero for a caller that is not inspectable.
+type CallID struct{ call systemCall }
+
+// IdentifyCall returns the CallID of the call in which a thread is blocked.
+func (i *Inspector) IdentifyCall(threadID uint32) CallID {
+	call, _ := i.readSystemCall(threadID)
+	return CallID{call}
+}
+
 // FollowedLinks describes the symbolic links that a call may have followed.
 type FollowedLinks struct {
 	// LastEndsInParent reports that EndsInParent holds for the link that the thread has read since its last lookup.
 	LastEndsInParent bool
-	// MayHaveParent is false if HasParent holds for none of them.
-	MayHaveParent bool
+	// ParentLinkCall is nil, or the thread's last call that has read a link for which HasParent holds.
+	ParentLinkCall *CallID
 }
 
 // FindAscent describes the call of a thread.
 func (i *Inspector) FindAscent(threadID uint32, links FollowedLinks) Ascent {
 	call, err := i.readSystemCall(threadID)
-	if err != nil || call.isCompat || call.isNumberUncertain || !slices.Contains(revealingCalls, call.number) {
+	// fchdir often has only short arguments. The 32-bit call with its number takes no path either.
+	if err != nil || call.isCompat || call.isNumberUncertain && call.number != unix.SYS_FCHDIR {
+		return AscentUnknown
+	}
+	hasParentLink := links.ParentLinkCall != nil && (*links.ParentLinkCall == CallID{call} || *links.ParentLinkCall == CallID{})
+	if slices.Contains(otherPathCalls, call.number) && !hasParentLink && !HasParent(readPath(threadID, call.arguments[0])) && !HasParent(readPath(threadID, call.arguments[1])) {
+		return AscentRevealed
+	}
+	if !slices.Contains(revealingCalls, call.number) {
 		return AscentUnknown
 	}
 	// MayBeAscending reads only the paths of a rename.
@@ -55,7 +77,7 @@ func (i *Inspector) FindAscent(threadID uint32, links FollowedLinks) Ascent {
 		return AscentRevealed
 	case links.LastEndsInParent, !isRename && (EndsInParent(readPath(threadID, call.arguments[0])) || EndsInParent(readPath(threadID, call.arguments[1]))):
 		return AscentHidden
-	case links.MayHaveParent:
+	case hasParentLink:
 		return AscentUnknown
 	}
 	return AscentRevealed

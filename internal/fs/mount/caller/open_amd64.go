@@ -15,3 +15,5 @@ var legacyPermissionOnlyCalls = []int64{
 }
 
 var legacyUncheckedTargetCalls = []int64{unix.SYS_CHMOD, unix.SYS_CHOWN, unix.SYS_LCHOWN}
+
+var legacyOtherPathCalls = []int64{unix.SYS_UTIME, unix.SYS_UTIMES, unix.SYS_FUTIMESAT, unix.SYS_MKNOD}

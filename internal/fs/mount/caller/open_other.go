@@ -10,4 +10,4 @@ const (
 	systemCallLstat  = -5
 )
 
-var legacyPermissionOnlyCalls, legacyUncheckedTargetCalls []int64
+var legacyPermissionOnlyCalls, legacyUncheckedTargetCalls, legacyOtherPathCalls []int64

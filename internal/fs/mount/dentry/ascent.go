@@ -16,12 +16,10 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-const parentLinkSlotCount = 4096
-
 // RecordLink notes that threadID has read target from a symbolic link.
 func (r *Resolver) RecordLink(threadID uint32, target string) {
 	if caller.HasParent(target) {
-		r.parentLinkReaders[threadID%parentLinkSlotCount].Store(true)
+		r.parentLinkCalls.recordCall(threadID, r.Inspector.IdentifyCall(threadID))
 	}
 	slot := &r.lastLookups[threadID%lookupSlotCount]
 	slot.mutex.Lock()
@@ -48,11 +46,13 @@ func (r *Resolver) recordAncestry(threadID uint32, directory, parent *Node, attr
 	if directory.move.Load() != nil || r.Nodes.findParent(directory) != parent || r.IsOwnThread(threadID) {
 		return nil
 	}
-	links := caller.FollowedLinks{LastEndsInParent: r.lastLookups.takeParentLink(threadID), MayHaveParent: r.parentLinkReaders[threadID%parentLinkSlotCount].Load()}
+	links := caller.FollowedLinks{LastEndsInParent: r.lastLookups.takeParentLink(threadID), ParentLinkCall: r.parentLinkCalls.findCall(threadID)}
 	switch r.Inspector.FindAscent(threadID, links) {
 	case caller.AscentHidden:
 		return fmt.Errorf("directory %#x has moved to another parent: %w", directory.Inode, syscall.ESTALE)
 	case caller.AscentUnknown:
+		// No later search would find its mounts, which the lookup of its new name must take along.
+		r.submounts.findSubmountDirectory(directory.Inode)
 		return r.submounts.insertPlaceholder(parent, directory)
 	case caller.AscentRevealed:
 		r.formerParents.Store(threadID, parent)

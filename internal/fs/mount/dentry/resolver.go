@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -64,8 +63,8 @@ type Resolver struct {
 	pathWalks   pathWalks
 	// formerParents maps the ID of each thread whose last request was on a moved directory to the *Node of its former parent.
 	formerParents sync.Map
-	// parentLinkReaders is set, for good, at the ID of each thread that has read a link with "..". No request shows the end of its call.
-	parentLinkReaders [parentLinkSlotCount]atomic.Bool
+	// parentLinkCalls holds the calls that have read a symbolic link with "..".
+	parentLinkCalls lastCalls
 }
 
 // NewResolver returns a Resolver that the caller must close.
