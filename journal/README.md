@@ -149,6 +149,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [write-delegations](design/write-delegations.md) | Write delegations |  |
 | [write-stalls](design/write-stalls.md) | Stalls of over 2 s in the soak |  |
 | [writer-leases](design/writer-leases.md) | Leases for a writer |  |
+| [progress](design/progress.md) | What a waiting call counts as progress |  |
 
 ## Bugs
 
@@ -382,3 +383,76 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t221-cached-page-hides-mapping](bugs/t221-cached-page-hides-mapping.md) | T221: a cached page hid a writable mapping |  |
 | [t222-stall-after-resets](bugs/t222-stall-after-resets.md) | T222: calls stall for 21 s after a burst of TCP resets |  |
 | [t227-stale-directory-during-rename](bugs/t227-stale-directory-during-rename.md) | T227: a lookup during a local rename returns a replaced directory |  |
+| [copy-loses-colliding-names](bugs/copy-loses-colliding-names.md) | `cp -r` lost one of two names on a case-insensitive destination |  |
+| [commands-differ-through-a-mount](bugs/commands-differ-through-a-mount.md) | `cp` and `rm` promised less through a mount |  |
+| [k13-exit-shortens-committed-write](bugs/k13-exit-shortens-committed-write.md) | K13: the end of a mount shortened a committed write |  |
+| [k15-inactive-mount-keeps-pages](bugs/k15-inactive-mount-keeps-pages.md) | K15: a stopped, killed or exiting mount kept its cached pages |  |
+| [paths-ignore-protected-symlinks](bugs/paths-ignore-protected-symlinks.md) | `nereid:` paths ignored `fs.protected_symlinks` |  |
+| [t223-copy-after-outage](bugs/t223-copy-after-outage.md) | T223: `copy_file_range` gives `EIO` after an outage of its mount |  |
+| [t228-saturated-node-keeps-leading](bugs/t228-saturated-node-keeps-leading.md) | T228: a node with a saturated processor keeps its leadership |  |
+| [t229-hot-file-reads-fail](bugs/t229-hot-file-reads-fail.md) | T229: many readers of one file get `EIO` |  |
+| [t232-exit-gives-eperm](bugs/t232-exit-gives-eperm.md) | T232: a call at the closed read gate got EPERM or EIO when its mount ended |  |
+| [t233-slow-prepares](bugs/t233-slow-prepares.md) | T233: a coordinator abandons prepares that are only slow |  |
+| [t234-unlisted-calls-reach-former-parent](bugs/t234-unlisted-calls-reach-former-parent.md) | T234: `..` still led to the former parent of a moved directory |  |
+| [t235-deadlock-across-two-mounts](bugs/t235-deadlock-across-two-mounts.md) | T235: a deadlock of processes that each use two mounts gives no `EDEADLK` |  |
+| [t236-signal-does-not-end-lock-call](bugs/t236-signal-does-not-end-lock-call.md) | T236: in an outage, no signal ends a lock call |  |
+| [t237-open-without-largefile](bugs/t237-open-without-largefile.md) | T237: a 32-bit `open` without `O_LARGEFILE` gave `EIO` for small files |  |
+| [t238-new-mask-on-earlier-mount](bugs/t238-new-mask-on-earlier-mount.md) | T238: a `setfacl` opened a private directory to its group, on a mount from before `acl enable` |  |
+| [t239-revoked-mount-reads-snapshot](bugs/t239-revoked-mount-reads-snapshot.md) | T239: a revoked mount keeps serving an open snapshot file |  |
+| [t240-go-client-listings](bugs/t240-go-client-listings.md) | T240: two wrong answers in the listings of the Go client |  |
+| [t241-recovery-creates-snapshot-again](bugs/t241-recovery-creates-snapshot-again.md) | T241: after `node recover`, an acknowledged snapshot had later contents |  |
+| [t242-clone-credential-writes-original](bugs/t242-clone-credential-writes-original.md) | T242: a credential that a clone issues has access to the original |  |
+| [t250-guard-exhausts-task-limit](bugs/t250-guard-exhausts-task-limit.md) | T250: the guard of a stopped mount crashed at a task limit |  |
+| [t251-stop-fails-fsync](bugs/t251-stop-fails-fsync.md) | T251: a stop of the mount during an update failed `fsync` |  |
+| [t252-flush-times-out-while-it-advances](bugs/t252-flush-times-out-while-it-advances.md) | T252: `rename` gave `EIO` while its flush advanced |  |
+| [t260-concurrent-updates-split-links](bugs/t260-concurrent-updates-split-links.md) | T260: two `cp -r --update` of one tree split hard links silently |  |
+| [t261-copy-fails-at-rename-of-source](bugs/t261-copy-fails-at-rename-of-source.md) | T261: `cp` from a mount failed when only a name of its source changed |  |
+| [t262-copy-needs-proc](bugs/t262-copy-needs-proc.md) | T262: `cp` to a new local file needed `/proc` |  |
+| [t263-immutable-flag-blocks-repeated-copies](bugs/t263-immutable-flag-blocks-repeated-copies.md) | T263 and T264: the immutable flag and repeated copies |  |
+| [t265-undelete-deviations](bugs/t265-undelete-deviations.md) | T265 to T267: what the fix of U12 had missed |  |
+| [t268-update-changes-running-programs](bugs/t268-update-changes-running-programs.md) | T268: `cp -r --update` changes programs that are running |  |
+| [t270-clone-takes-ownerless-engine](bugs/t270-clone-takes-ownerless-engine.md) | T270: a clone took an engine that an earlier release had last opened |  |
+| [t271-restore-relinks-running-node](bugs/t271-restore-relinks-running-node.md) | T271: `node restore` with another engine directory changed a running node |  |
+| [u1-store-after-observed-change](bugs/u1-store-after-observed-change.md) | U1: a synced store was undone by a change that its thread had already read |  |
+| [u2-expiry-on-a-healthy-mount](bugs/u2-expiry-on-a-healthy-mount.md) | U2: a healthy mount dropped pinned pages |  |
+| [u3-truncating-create-keeps-pages](bugs/u3-truncating-create-keeps-pages.md) | U3: a truncating `open` that raced with a rename kept the file's pages |  |
+| [u4-published-without-stores](bugs/u4-published-without-stores.md) | U4: `rename` and `link` published a file without its mapped stores |  |
+| [u5-lost-lock-fence](bugs/u5-lost-lock-fence.md) | U5: a process that had lost its POSIX lock overwrote the next holder's file |  |
+| [u6-idle-open-files](bugs/u6-idle-open-files.md) | U6: idle open files made mappings stale, and stall a mount |  |
+| [u7-drop-during-an-update](bugs/u7-drop-during-an-update.md) | U7: a drop during an update failed `msync`, or lost a store |  |
+| [u8-syncfs-skips-stores](bugs/u8-syncfs-skips-stores.md) | U8: `syncfs` succeeds without committing mapped stores |  |
+| [u9-read-into-write-only-mapping](bugs/u9-read-into-write-only-mapping.md) | U9: `read` into a mapping with `PROT_WRITE` alone gave `EFAULT` |  |
+| [u11-late-update-had-no-test](bugs/u11-late-update-had-no-test.md) | U11: the cancellation of a late update had no test |  |
+| [u12-undelete-destroys-live-entries](bugs/u12-undelete-destroys-live-entries.md) | U12: the undelete replaced and restricted live entries |  |
+| [u13-copy-takes-foreign-metadata](bugs/u13-copy-takes-foreign-metadata.md) | U13: root's copy made a user's bytes set-user-ID root |  |
+| [u14-removal-crosses-mount-points](bugs/u14-removal-crosses-mount-points.md) | U14: `nereid rm -r` emptied a filesystem below its argument |  |
+| [u15-update-loses-remote-writes](bugs/u15-update-loses-remote-writes.md) | U15: `cp -r --update` lost the writes of a client that had the file open |  |
+| [u16-copy-links-unrelated-file](bugs/u16-copy-links-unrelated-file.md) | U16: `cp -r` linked a path to an unrelated file |  |
+| [u17-copy-from-mount-mixes-writes](bugs/u17-copy-from-mount-mixes-writes.md) | U17: `nereid cp` from a mount mixed several writes |  |
+| [u18-write-keeps-former-tail](bugs/u18-write-keeps-former-tail.md) | U18: `nereid write` kept the tail of an earlier run |  |
+| [u19-isolation-aborts-write-of-new-file](bugs/u19-isolation-aborts-write-of-new-file.md) | U19: an isolation of 18 s failed `nereid write` of a new file in a mount |  |
+| [u20-temporary-files-and-outages-of-copies](bugs/u20-temporary-files-and-outages-of-copies.md) | U20: temporary files of copies, and outages of a mount |  |
+| [u21-copy-drops-metadata](bugs/u21-copy-drops-metadata.md) | U21: backups dropped metadata silently |  |
+| [u22-schedule-deletes-for-space](bugs/u22-schedule-deletes-for-space.md) | U22: the schedule deleted snapshots for lack of space |  |
+| [u23-rewrites-fill-disks](bugs/u23-rewrites-fill-disks.md) | U23: with a snapshot, background rewriting filled the disks |  |
+| [u24-stalled-marker-hides-rollback](bugs/u24-stalled-marker-hides-rollback.md) | U24: a stalled marker directory hid a rollback |  |
+| [u25-clone-deletes-engine-of-original](bugs/u25-clone-deletes-engine-of-original.md) | U25: a clone deleted an engine of its original |  |
+| [u26-recovery-keeps-stale-pins-and-locks](bugs/u26-recovery-keeps-stale-pins-and-locks.md) | U26: after `node recover`, clients acted on pins and locks that had gone back |  |
+| [u27-recovery-loses-settings](bugs/u27-recovery-loses-settings.md) | U27: after `node recover`, a quota limited nothing, or ACLs were off |  |
+| [u28-way-back-from-upgrade](bugs/u28-way-back-from-upgrade.md) | U28: the way back from an upgrade failed |  |
+| [u29-backups-that-did-not-start](bugs/u29-backups-that-did-not-start.md) | U29: two complete backups that did not start |  |
+| [u30-space-does-not-return](bugs/u30-space-does-not-return.md) | U30: the space of deleted files does not return |  |
+| [u31-failed-starts-grow-log](bugs/u31-failed-starts-grow-log.md) | U31: each failed start added 16 MiB of log |  |
+| [u32-retire-ca-cuts-off-mount](bugs/u32-retire-ca-cuts-off-mount.md) | U32: `retire-ca` cuts off a running mount |  |
+| [u33-transactions-exceed-quota](bugs/u33-transactions-exceed-quota.md) | U33: transactions exceed a byte quota |  |
+| [u34-link-leaves-project](bugs/u34-link-leaves-project.md) | U34: `link` moves a file out of its project |  |
+| [u35-quota-in-partial-outage](bugs/u35-quota-in-partial-outage.md) | U35: no quota is updated while a metadata range is unavailable |  |
+| [u36-conversion-charges-other-project](bugs/u36-conversion-charges-other-project.md) | U36: renames during a conversion may charge another project |  |
+| [u37-reservation-queue](bugs/u37-reservation-queue.md) | U37: a reservation queue that advances times out |  |
+| [u38-listings-exhaust-holds](bugs/u38-listings-exhaust-holds.md) | U38: open listings exhaust the holds of a range |  |
+| [u39-transactions-exhaust-memory](bugs/u39-transactions-exhaust-memory.md) | U39: open transactions take the memory of a mount without a limit |  |
+| [u40-waits-behind-other-requests](bugs/u40-waits-behind-other-requests.md) | U40: requests that time out or expire behind other requests |  |
+| [u41-leader-failure-stalls-writer](bugs/u41-leader-failure-stalls-writer.md) | U41: the failure of a hot file's leader stalls a write for over 2 s |  |
+| [u47-outdated-format-fixture](bugs/u47-outdated-format-fixture.md) | U47: the fixture of format 4 was not written by its release |  |
+| [u49-wal-reader-on-second-mount](bugs/u49-wal-reader-on-second-mount.md) | U49: a reader of a SQLite WAL database on a second mount saw half of a transaction |  |
+| [u50-closed-file-stays-locked](bugs/u50-closed-file-stays-locked.md) | U50: a closed file is still locked for another mount |  |

@@ -1,28 +1,45 @@
 # Open work
 
-Each target, its last measurement and what remains. [Known issues](../docs/known-issues.md) describes each ID.
+Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) describes each ID, and its file in `bugs/` has the attempts. `make test` needs about 25 GB of free disk space at its peak.
 
 ## Broken, in the order to fix
 
-N16 and K15 are limits in the [failure model](../docs/failure-model.md). T28, T222, T223, T228, T229, T232, T233 and the rest of N36 have no expected failure.
-
-`make test` needs about 25 GB of free disk space at its peak.
-
-| Kind | ID | State |
+| Kind | ID | Left to try |
 |---|---|---|
-| Wrong answer | | A stale mapped byte in `TestSimultaneousSyncs…` on an emulated, starved Linux 6.12 is unexplained |
-| Collapse | T228 | With lease proxies, 2,010 mounts still reach only [3,200 to 5,400 calls/s](design/handoff-on-separate-machines.md#the-third-answer) |
-| Failed calls | T229 | 157 of 2,010 reads of one file gave `EIO`, after [a first fix](design/hot-reads.md) |
-| Failed calls | T233 | Without a fault, `bench populate` failed behind the slow prepares of two nodes |
-| Loss | N16 | An asynchronous read into a mapping loses its bytes at an expiry, without an error. e18de27 reported `EIO` instead, but also failed the concurrent test with faults in 7 of 7 runs, and was reverted. **Left to try:** that commit without its guess from a FUSE descriptor beside an AIO context. |
-| Fixed, lightly tested | | LMDB and SQLite after a lost lock (c041348), and a late page update that undid a mapped store during an expiry. For the second, forced expiries lost a store in 12 of 12 runs before. Afterwards one passed, and five timed out without a loss. |
-| Wrong answer | K15, formerly T138 | A cut-off mount that needs [over 5 s to drop its pages](design/expiry-margin.md) has stale mappings. Some bound is unavoidable, but 5 s is a choice. Pausing the mapping processes harms them. |
-| Failed calls | N36, T91, T223 | Regressions of the size cache and the read gate. N36 fell from 40 of 4,443 splices to 28 of 5,368, and [has no known fix](design/size-cache.md). Its rest has no test. |
-| Stalls | K34 | At 1.4 s of latency, reads wait until the delay ends. Its `EIO` did not recur in four runs. |
-| Stalls | T228 | Since a01afe0, the failure of the leader of a file with 32 or more subscribers stalls a write for 2.1 to 2.9 s, in virtual time |
-| Loss | | `cp -r --update` still loses later writes through a descriptor on another mount, or an `open` that races with its exchange |
-| Stalls | T113, T222 | No error in the last runs. A slow link stalls calls for 4 to 8 s, and for the whole fault if another node is down. A half-open connection stalls them for 6 s. |
-| Failed calls | T44, T26, T142, K20, N19, T13, T102, T204, T28, T232 | Not worked on |
+| Loss | U51 | The rest of U1: the observer of the write is on another mount |
+| Loss | U4 | A rename on another mount, or a marker file: a mark in the inode, or a recall of the dirty pages by remote readers. It has no expected failure. |
+| Loss | U8 | `FUSE_HAS_SYNCFS` where offered, `fuseblk`, or a hidden file with a locked dirty page |
+| Loss | N16 | io_uring and the other undelivered reads: retain the pinned pages in a pipe during the drop |
+| Loss | K9 | 1 of 627 batches of renames between two names; trace `IsRevalidating` under signals. That race has no expected failure. |
+| Stale | K15 | Hand a stopped mount's writebacks to the guard, instead of one thread for each page. One budget of threads. Parked invalidations for a stopped guard. A guard that ends is not restarted. |
+| Stale | U10 | Run all of the mount's tests on Linux 6.12 and 6.1, on a quiet machine. Both `killDuringInvalidation` tests fail in their set-up on 6.12.124. |
+| Wrong answer | K13, T232 | After SIGKILL, let the guard answer the remaining requests |
+| Wrong answer | T260, T264, T267, T268 | Repair split links; a mark for interrupted copies other than the mode; refuse to overwrite a running program |
+| Access | T238, T239, T242 | `access` in the race of T238 has no expected failure. Drop a snapshot's pages at a revocation. Give a clone its own CA. |
+| Quotas | U33 to U36 | Not worked on |
+| Space | U23, U30 | A snapshot's second copy after recoding; small files under load; a snapshot after `rm -r` |
+| Collapse | T228, T229 | T228 is not worked on. [One attempt](bugs/t229-hot-file-reads-fail.md) at T229 failed. |
+| Failed calls | K34, U40, T233 | K34's calls now fail instead of hanging, but should succeed. The election timeout stops growing at 6.4 s, so very slow disks elect nobody; that has no test. |
+| Failed calls | U7, U6, U39, U41, U50, U32, T234 to T237 | The rests of T234, T236 and T237 have no expected failure |
+| Failed calls | T26, T113, T222, T13, T102, N36, T91, T223, T44, T142, K20, T28, T204, N19 | Not worked on. By reading, the guard has widened T26 on Linux 6.12. |
+| Checks | U42 to U46, U48 | Not worked on, apart from new expected failures. No strict soak has run on these fixes. |
+
+## Leads
+
+- A process that has lost a read lock on an `O_RDONLY` descriptor can still store through a new mapping (one run).
+- `forwardRecall` can remove the dependents of a newer lease; 127 faults with 35 mounts did not show it. Keeping the dependents until they expire would close it.
+- `utimensat` with 2^63 - 1 seconds stores 1677, and `access(W_OK)` succeeds on an immutable file. Both are confirmed.
+- A worker's credential can run `acl enable`. A 32-bit `chattr` may stall on the inode lock.
+- `wait nereid:/.snapshots/...` never sees its path (by reading).
+- Recognizing an undelete through bind mounts and symbolic links took three fixes. If a fourth is needed, simplify it.
+- The clone's check of an ownerless engine is skipped for a block-level copy, and a `deferred-restore` that 30da106c ignored is applied by a later upgrade (both by reading).
+- A lagging system range may roll back the epoch at a recovery. `fsck --repair` may keep the stale one of a directory's two names, and `fsck` may call a file unreadable while its last copy's node is only down.
+- SIGTERM of a mount with dirty pages took 31 to 35 s in an outage.
+- Not yet checked independently: the fixes of U26, U27, U37, U38, U40, K34, T236, T241, T251, T252 and T271, and the second fix of T234, beyond one history check; the time bounds S3, S4, S20 and S23; power cuts during merges and restores; S26, S27, S33 and S34.
+
+# The targets of version 4
+
+These figures are those of the release 30da106c.
 
 ## Losses and wrong answers
 
@@ -37,7 +54,7 @@ N16 and K15 are limits in the [failure model](../docs/failure-model.md). T28, T2
 | The mount's tests on Linux 6.1 and 6.12 | On starved emulators. 6.1: 215 passed, 94 skipped, 8 failed, 95 not run. 6.12: 331, 22, 16 and 43. | Nine failures were not read. Rerun on 6.12 `WriteIsVisibleAtOnce`, `ReadIsNeverTorn`, `MappingsOnTwoMountsMergeStoresToOnePage`, `FailedAsynchronousWriteKeepsAppendsOfOthers` and `EvictionOfPageCopiesLosesNoStore`. |
 | The mount in 12,000 lines | About 18,300, in the design's packages | 6,300 lines |
 | One tester each for the mount and restores | 6 and 9 finds, each with a fix or a row | Only their fixers have rechecked most fixes. Client configurations still pin no cluster ID. |
-| Formats 1 to 3 open whole, also restored | Tested in CI | Regenerate the fixture of format 4 before its release: it predates the store states |
+| Formats 1 to 3 open whole, also restored | Tested in CI |  |
 
 ## Overload
 

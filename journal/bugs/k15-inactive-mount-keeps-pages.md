@@ -53,3 +53,7 @@ No store was lost in any run, with up to 16,384 dirty pages. The time goes into 
 **Tests.** `exit_test.go` and `stop_test.go` in `fs/mount`, and the script `stopped_mount_stale_mapping`, which with `DIRTY_PAGE_COUNT=8192` is the expected failure.
 
 The scope has no automatic test, because it needs systemd as process 1. It was checked once with the packaged unit, without its dependencies, under systemd 252 in a Linux 6.12 guest: a load blocked after a freeze of the unit's control group, and gave `SIGBUS` after `systemctl kill` and after `systemctl stop`.
+
+**A review refuted "the mount or its guard must run".** A thread can wait uninterruptibly for the mutex of a pipe that holds invalidations, in a `splice` to `/dev/fuse`. The mutex's holder sleeps interruptibly, so SIGSTOP, the freezer and SIGKILL all release the invalidations. A prototype did that for one clean page on Linux 7.3. It costs one blocked thread for each inode, and was not built. That case is therefore a known issue, not a limit.
+
+**The bound under a task limit is lower than the number of threads suggests.** Each dirty page blocks one interval slot at each level of the split. With `pids.max` = 1024, 40 files with one dirty page each left 10 or 11 stale. Left to try: one budget for both kinds of slot.

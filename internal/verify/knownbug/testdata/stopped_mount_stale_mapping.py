@@ -14,14 +14,16 @@ LENGTH = (2 * DIRTY_PAGE_COUNT + 1) * PAGE_SIZE
 OFFSET = LENGTH * 7 // 10
 
 
-def resume_later(process_id: int) -> None:
+def resume_later(process_id: int, start_descriptor: int) -> None:
+    os.read(start_descriptor, 1)
     time.sleep(10)
     os.kill(process_id, signal.SIGCONT)
 
 
 def check_mapping(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
     process_id = cluster.get_process_id("mount-1")
-    resumer_id = start_child(resume_later, process_id)  # The load waits for the mount.
+    start_descriptor, signal_descriptor = os.pipe()
+    resumer_id = start_child(resume_later, process_id, start_descriptor)  # The load waits for the mount.
     (cluster.mounts[0] / "file").write_bytes(b"a" * LENGTH)
     descriptor = os.open(cluster.mounts[1] / "file", os.O_RDWR if DIRTY_PAGE_COUNT else os.O_RDONLY)
     memory = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ | (mmap.PROT_WRITE if DIRTY_PAGE_COUNT else 0))
@@ -31,6 +33,7 @@ def check_mapping(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
     if not is_control:
         os.kill(process_id, signal.SIGSTOP)
     os.pwrite(os.open(cluster.mounts[0] / "file", os.O_WRONLY), b"b", OFFSET)
+    os.write(signal_descriptor, b"x")
     actual = memory[OFFSET:OFFSET + 1]
     wait_for_exit(resumer_id, 30)
     return actual != b"b", f"after the write of b'b', the mapping shows {actual!r}"
