@@ -35,6 +35,10 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 - The clone's check of an ownerless engine is skipped for a block-level copy, and a `deferred-restore` that 30da106c ignored is applied by a later upgrade (both by reading).
 - A lagging system range may roll back the epoch at a recovery. `fsck --repair` may keep the stale one of a directory's two names, and `fsck` may call a file unreadable while its last copy's node is only down.
 - SIGTERM of a mount with dirty pages took 31 to 35 s in an outage.
+- With seven or more nearly full nodes, the repair of a lost one can probably still cause `ENOSPC` (by calculation). An engine that only 30da106c has opened has no recorded owner.
+- The mount's concurrent test stalls for about 1.2 s now and then, also at 30da106c. One dump suggests a cycle of a size raise, a splice's page and `followStores`.
+- Changed tests that nobody else has reviewed: the timer of `stopped_mount_stale_mapping.py`, the lists of `script_test.go`, the schedule in the simulation's snapshot seeds, and the load of `TestAppendsWaitWhileTheirBatchesAdvance`, whose first form hit the open case of U40.
+- Independent history checks found no wrong result in 1.3 million calls at 30da106c, and in 1.1 million on the fixes up to 3fc3e225.
 - Not yet checked independently: the fixes of U26, U27, U37, U38, U40, K34, T236, T241, T251, T252 and T271, and the second fix of T234, beyond one history check; the time bounds S3, S4, S20 and S23; power cuts during merges and restores; S26, S27, S33 and S34.
 
 # The targets of version 4

@@ -1,5 +1,38 @@
 # What the bug fixes cost
 
+## At d91fcbb
+
+The speed cases ran three times each on 30da106c and d91fcbb, alternately, with 6 nodes and 4 mounts on a virtual machine with 32 AMD EPYC cores. No call failed. The ratio is of the medians. The host was noisy: the virtual processors waited 10, 20 and 206 s in the runs of 30da106c, and 29, 7 and 121 s in the others. Only the ranges of the handoff with 16 × 1 MiB do not overlap. Its loss was not traced to a fix, and the next case gained as much in two runs.
+
+| Case | 30da106c | d91fcbb | Ratio |
+|---|---|---|---|
+| 4 KiB write, ms | 1.1, 1.16, 1.25 | 1.3, 1.16, 1.32 | 1.13 |
+| Appends/s | 19,160, 18,780, 8,669 | 16,280, 18,680, 13,550 | 0.87 |
+| Small files/s | 1,928, 2,010, 534 | 1,793, 2,226, 1,038 | 0.93 |
+| The same in one directory | 602, 610, 284 | 559, 655, 536 | 0.93 |
+| `stat`/s | 25,710, 26,630, 7,851 | 24,690, 28,570, 16,560 | 0.96 |
+| `ls -l`, s | 1.14, 1.35, 1.33 | 1.27, 1.05, 1.3 | 0.95 |
+| 32 KiB reads, MB/s | 440, 396, 416 | 408, 506, 389 | 0.98 |
+| 4 MiB reads, MB/s | 1,619, 1,707, 1,639 | 1,631, 2,013, 1,598 | 1.00 |
+| Skewed reads/s | 45,390, 47,450, 40,250 | 45,730, 56,210, 21,200 | 1.01 |
+| 16 writers of one file, MB/s | 564, 603, 530 | 584, 689, 434 | 1.04 |
+| Handoff, 1 × 16 KiB, GB/s | 0.0101, 0.00866, 0.00933 | 0.0089, 0.0114, 0.00924 | 0.99 |
+| 1 × 128 KiB | 0.0523, 0.0446, 0.0436 | 0.047, 0.0534, 0.0539 | 1.20 |
+| 1 × 4 MiB | 0.291, 0.258, 0.258 | 0.253, 0.28, 0.19 | 0.98 |
+| 64 × 16 KiB | 0.144, 0.144, 0.153 | 0.142, 0.164, 0.119 | 0.99 |
+| 16 × 1 MiB | 0.602, 0.477, 0.627 | 0.454, 0.314, 0.38 | 0.63 |
+| 8 × 4 MiB | 0.358, 0.327, 0.321 | 0.331, 0.706, 0.667 | 2.04 |
+| 8 × 4 MiB, CPU s/GB | 15.1, 14.5, 15.2 | 14.2, 14.1, 15 | 0.94 |
+
+These cases map no file. The costs below were measured once or twice, on a busy machine.
+
+| Case | Before | After | Fix |
+|---|---|---|---|
+| `pwrite` and `pread` of a file with 256 MiB mapped for writing | 4 to 6 ms | 14 ms | U1 |
+| A strided write of 256 MiB over another mount's writable mapping | 2 s | 25 s | U2 |
+| The rename of a directory, with 500 mapped files | 5 ms | 42 ms | U4 |
+| A write of 60 KB with syncs of 0.5 s | 1.0 s | 1.4 s | Probably U24 |
+
 ## At 1272543
 
 `SIZE_DIVISOR=2 scripts/bench.sh` ran three times each on e840ad4 and 1272543, alternately, on a virtual machine with 32 AMD EPYC cores. No call failed. The ratio is of the medians. Its host was noisy: the virtual processors waited 2, 60 and 26 s in the runs of e840ad4, and 247, 63 and 10 s in the others, which overstates the cost.
