@@ -11,11 +11,28 @@ import (
 // faultTimeout bounds the wait for a signal to take effect.
 const faultTimeout = 30 * time.Second
 
-// Kill sends SIGKILL and waits for the process to exit. A dead member stays dead.
+// guardTimeout exceeds the time within which the guard of a killed mount aborts its connections.
+const guardTimeout = 10 * time.Second
+
+// Kill sends SIGKILL and waits for the process, and a mount's guard, to exit. A dead member stays dead.
 // A killed mount stays in the mount table, so its callers get ENOTCONN and never
 // reach the directory below it.
 func (m Daemon) Kill(context.Context) error {
-	return m.runWithProcess(func(p *process) error { return m.kill(p, 0) })
+	return m.runWithProcess(func(p *process) error {
+		var guards []*process
+		if m.kind == KindMount {
+			guards = p.openChildren()
+		}
+		err := m.kill(p, 0)
+		// A call that races with the guard's abort of the connection gets ECONNABORTED.
+		for _, guard := range guards {
+			ctx, cancel := context.WithTimeout(context.Background(), guardTimeout)
+			_ = waitUntil(ctx, guard.hasExited) // A guard that is paused, or blocked after its abort, does not exit.
+			cancel()
+			guard.close()
+		}
+		return err
+	})
 }
 
 // Pause sends SIGSTOP and waits for the process to stop.

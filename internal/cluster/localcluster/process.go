@@ -65,6 +65,23 @@ func openProcess(pidPath string, identity []string) (*process, error) {
 	return p, nil
 }
 
+// openChildren returns the child processes, which have no identity. The caller must close them.
+func (p *process) openChildren() (children []*process) {
+	if !p.isAlive() {
+		return nil
+	}
+	entries, _ := procfs.AllProcs() // isAlive has read /proc.
+	for _, entry := range entries {
+		if stat, err := entry.Stat(); err != nil || stat.PPID != p.pid {
+			continue
+		}
+		if descriptor, err := unix.PidfdOpen(entry.PID, 0); err == nil {
+			children = append(children, &process{pid: entry.PID, descriptor: descriptor})
+		}
+	}
+	return children
+}
+
 func (p *process) close() {
 	if p.descriptor >= 0 {
 		_ = unix.Close(p.descriptor)

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -32,6 +33,9 @@ func TestMountErrorsNameTheirRemedy(t *testing.T) {
 	require.NoError(t, mount.command.Process.Kill())
 	require.Error(t, mount.waitForExit())
 	_, err := os.ReadDir(mountPoint)
+	if errors.Is(err, syscall.ECONNABORTED) { // The call has raced with the guard's abort (T232), which the next one follows.
+		_, err = os.ReadDir(mountPoint)
+	}
 	require.ErrorIs(t, err, syscall.ENOTCONN)
 	_, mount = d.startMount("worker")
 	_, err = os.ReadDir(mountPoint)
