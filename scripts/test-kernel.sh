@@ -42,6 +42,7 @@ for module in /modules/*; do /busybox insmod "$module"; done
 /busybox mount -t fusectl fusectl /host/sys/fs/fuse/connections
 /busybox mount -t devtmpfs devtmpfs /host/dev
 /busybox mount -t tmpfs tmpfs /host/tmp
+/busybox mount -t tmpfs tmpfs /host/var/tmp
 /busybox ip link set lo up
 for setting in symlinks hardlinks fifos regular; do echo 1 >"/host/proc/sys/fs/protected_$setting"; done
 /busybox cp -r /tests /host/tmp

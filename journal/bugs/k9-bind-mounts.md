@@ -28,6 +28,14 @@
 
 On a busy machine, batches of five renames to distinct names lost the mount in 9 of 216 before, and in 0 of 319 afterwards. Between two names they lost it in 22 of 223 before, in 3 of 194 with the first two changes, and in 1 of 627 with all. A build with a trace lost none of 917. Only the first cause has a forced test, `TestLateRevalidationKeepsBindMountThroughSeveralRemoteRenames`.
 
+**A ninth fix** covers the rest of those batches. The suspect, `IsRevalidating` under signals, was wrong: a waiting thread wakes at most twice. A trace of every failed move and of every error given to a revalidation showed the first cause below, 3 times in about 750 batches on a busy machine. The others were found by reading, and each has a forced test that failed before.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A lookup that had read an earlier name moved the entry back during the mount's own move. The path and the change time were unchanged, so the move counted as impossible, and the old name got `ENOENT`. | The move repeats if another thread's lookup has moved a directory meanwhile | `TestOutdatedLookupsDoNotFailTheMoveOfABindMount` |
+| A file had only its last former name, although it moves twice if its old name is looked up first | A node keeps the names of all its remote moves | `TestLateRevalidationKeepsBindMountOnFileThroughSeveralRemoteRenames` |
+| `fuse_dentry_revalidate` of Linux 6.1 and 6.12 passes a pointer into the entry's name. A request that is queued during a move has the old parent and length, and the new bytes. This also concerns local renames. | Those mixed names count as former names | `TestRevalidationWithMixedNameKeepsBindMount`, which replaces the name itself |
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
@@ -36,7 +44,8 @@ On a busy machine, batches of five renames to distinct names lost the mount in 9
 - A local removal of the former parent, for a mount that another namespace has made within the last second.
 - T142 after 5 s of that wait, and for callers with thread ID 0. `TestMovedMountPointResolvesWhileFormerParentStaysLocked` is its expected failure.
 - A mount on a file that leaves a directory that is a bind mount, and returns. The first test of the seventh fix showed this, and its cause is not established.
-- The 1 of 627 above, whose cause is not established. A suspect is `IsRevalidating`, which gives up after three reads while a signal wakes the thread. An independent test also lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
+- An independent test lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
+- On Linux 6.1 and 6.12, by reading: a mixed name that another cached entry has, or that results from a local exchange. If the mixed name is the whole new one, a call on the old name that overlaps the move succeeds.
 - A late revalidation that the mount cannot recognize.
 - Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -25,6 +26,9 @@ import (
 type moveScheduler struct {
 	fuse.RawFileSystem
 	beforeLookup atomic.Pointer[func()]
+	// replacedName is the name with which the LOOKUP of beforeLookup continues, or nil.
+	replacedName atomic.Pointer[string]
+	afterLookup  atomic.Pointer[func(name string)]
 	beforeRename func()
 	afterRename  atomic.Pointer[func()]
 	hidesCallers atomic.Bool
@@ -33,6 +37,10 @@ type moveScheduler struct {
 func (s *moveScheduler) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if hook := s.beforeLookup.Swap(nil); hook != nil {
 		(*hook)()
+		name = *cmp.Or(s.replacedName.Swap(nil), &name)
+	}
+	if hook := s.afterLookup.Load(); hook != nil {
+		defer (*hook)(name)
 	}
 	if s.hidesCallers.Load() {
 		header.Pid = 0
@@ -145,6 +153,29 @@ func checkLateRevalidation(t *testing.T, hidesCallers bool) error {
 func TestLateRevalidationKeepsRenamedDirectoryAttached(t *testing.T) {
 	requireKernelStacks(t)
 	require.NoError(t, checkLateRevalidation(t, false))
+}
+
+// Before Linux 6.14, a queued revalidation gets the bytes of the new name with the parent and the length of the old one.
+func TestRevalidationWithMixedNameKeepsBindMount(t *testing.T) {
+	requireKernelStacks(t)
+	mounts, scheduler := startScheduledPair(t)
+	for newName, mixedName := range map[string]string{"longer": "long", "other/new": "new", "other/longer": "longer"} {
+		for mountIndex, renamingMount := range mounts {
+			name := fmt.Sprint("/", mixedName, mountIndex)
+			bindMarker(t, mounts[0]+name+"/old/child", "content")
+			require.NoError(t, os.Mkdir(mounts[0]+name+"/other", 0o755))
+			parent := openFile(t, mounts[0]+name, unix.O_PATH)
+			scheduler.beforeLookup.Store(new(func() {
+				assert.NoError(t, unix.Rename(renamingMount+name+"/old", renamingMount+name+"/"+newName))
+				assert.NoError(t, repeatCall(t, func() error { return unix.Access(mounts[0]+name+"/"+newName+"/child/marker", unix.F_OK) }))
+				scheduler.replacedName.Store(&mixedName)
+			}))
+			err := unix.Faccessat(parent, "old", unix.F_OK, 0)
+			require.True(t, err == nil || errors.Is(err, unix.EINTR), "%v lets the kernel detach the entry of %s", err, name)
+			requireContent(t, mounts[0]+name+"/"+newName+"/child/marker", []byte("content"))
+			require.ErrorIs(t, repeatCall(t, func() error { return unix.Faccessat(parent, mixedName, unix.F_OK, 0) }), unix.ENOENT)
+		}
+	}
 }
 
 // resolveInode returns the inode of path, or 0 if path is absent. The open sends no request after its last LOOKUP.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 // repeatCall passes the EINTR of a call that causes a move.
@@ -165,6 +168,73 @@ func TestLateRevalidationKeepsBindMountThroughSeveralRemoteRenames(t *testing.T)
 		require.NoError(t, unix.Rmdir(mounts[1]+name))
 		require.ErrorIs(t, unix.Access(mounts[0]+name, unix.F_OK), unix.ENOENT)
 	}
+}
+
+func TestOutdatedLookupsDoNotFailTheMoveOfABindMount(t *testing.T) {
+	const outdatedLookupCount = 8
+	mounts, scheduler := startScheduledPair(t)
+	bindMarker(t, mounts[0]+"/old/child", "content")
+	type outdatedLookup struct{ read, resumed, answered chan struct{} }
+	var unreadLookups, unansweredLookups sync.Map
+	delayedLookups := make(chan outdatedLookup, outdatedLookupCount)
+	mount.InterceptLookupsOf(scheduler.RawFileSystem, func(name string) {
+		if value, isDelayed := unreadLookups.LoadAndDelete(name); isDelayed {
+			close(value.(outdatedLookup).read)
+			<-value.(outdatedLookup).resumed
+		}
+	})
+	resumeLookup := func() {
+		select {
+		case lookup := <-delayedLookups:
+			close(lookup.resumed)
+			<-lookup.answered
+		default:
+		}
+	}
+	scheduler.afterLookup.Store(new(func(name string) {
+		if name == "new" { // Each attempt of the mount's own move is undone.
+			resumeLookup()
+		} else if value, isDelayed := unansweredLookups.LoadAndDelete(name); isDelayed {
+			close(value.(outdatedLookup).answered)
+		}
+	}))
+	var pollers sync.WaitGroup
+	lastName := "old"
+	for index := range outdatedLookupCount {
+		name, lookup := fmt.Sprint("name", index), outdatedLookup{make(chan struct{}), make(chan struct{}), make(chan struct{})}
+		require.NoError(t, unix.Rename(mounts[1]+"/"+lastName, mounts[1]+"/"+name))
+		unreadLookups.Store(name, lookup)
+		unansweredLookups.Store(name, lookup)
+		pollers.Go(func() { _ = unix.Access(mounts[0]+"/"+name, unix.F_OK) }) // The call overlaps the next rename.
+		<-lookup.read
+		delayedLookups <- lookup
+		lastName = name
+	}
+	require.NoError(t, unix.Rename(mounts[1]+"/"+lastName, mounts[1]+"/new"))
+	assert.ErrorIs(t, unix.Access(mounts[0]+"/old", unix.F_OK), unix.EINTR, "any other error lets the kernel detach the entry")
+	for range outdatedLookupCount {
+		resumeLookup()
+	}
+	pollers.Wait()
+	requireContent(t, mounts[0]+"/new/child/marker", []byte("content"))
+}
+
+func TestLateRevalidationKeepsBindMountOnFileThroughSeveralRemoteRenames(t *testing.T) {
+	requireKernelStacks(t)
+	mounts, scheduler := startScheduledPair(t)
+	source := t.TempDir() + "/source"
+	writeFile(t, source, []byte("content"))
+	writeFile(t, mounts[0]+"/old", []byte("beneath"))
+	require.NoError(t, unix.Mount(source, mounts[0]+"/old", "", unix.MS_BIND, ""))
+	scheduler.beforeLookup.Store(new(func() {
+		for _, names := range [][2]string{{"/old", "/second"}, {"/second", "/new"}} {
+			assert.NoError(t, unix.Rename(mounts[1]+names[0], mounts[1]+names[1]))
+			assert.NoError(t, repeatCall(t, func() error { return unix.Access(mounts[0]+names[1], unix.F_OK) }))
+		}
+	}))
+	require.ErrorIs(t, unix.Access(mounts[0]+"/old", unix.F_OK), unix.EINTR, "any other error lets the kernel detach the entry")
+	requireContent(t, mounts[0]+"/new", []byte("content"))
+	require.ErrorIs(t, repeatCall(t, func() error { return unix.Access(mounts[0]+"/old", unix.F_OK) }), unix.ENOENT)
 }
 
 func TestBindMountOnFileSurvivesSeveralAppenders(t *testing.T) {

@@ -1,33 +1,71 @@
 package dentry
 
-// A revalidation that the kernel has begun before it moves a directory can reach the mount afterwards. If it
-// fails, the kernel detaches the entry at its new name. So the table remembers the last former name of each directory.
+// A revalidation that the kernel has begun before it moves an entry can reach the mount afterwards. If it fails,
+// the kernel detaches the entry at its new name. So the table remembers the names that such a request can have.
 
-// formerBinding is the name that a directory has left.
-type formerBinding struct {
-	name nodeName
-	// move is nil unless this mount has renamed the directory.
-	move *localMove
+import (
+	"maps"
+	"slices"
+)
+
+// recordMoveLocked precedes the move of the entry of n to newName. move is nil unless a caller of this mount renames it.
+func (t *Table) recordMoveLocked(n *Node, newName nodeName, move *localMove) {
+	// Any directory can be renamed locally, and without end, so only its last such move is kept.
+	if move != nil {
+		t.deleteFormerBindingLocked(n)
+	}
+	if n.formerNames == nil {
+		n.formerNames = map[nodeName]formerName{}
+	}
+	t.addFormerNameLocked(n, n.name, formerName{move: move})
+	for _, name := range slices.Collect(maps.Keys(n.formerNames)) {
+		if n.formerNames[name].isMixed {
+			continue
+		}
+		for _, mixed := range listMixedNames(name, newName.name) {
+			if _, isRecorded := n.formerNames[mixed]; !isRecorded && t.bindings[mixed] == nil && t.formerBindings[mixed] == nil {
+				t.addFormerNameLocked(n, mixed, formerName{move: move, isMixed: true})
+			}
+		}
+	}
 }
 
-// recordFormerBindingLocked precedes the move of the directory n.
-func (t *Table) recordFormerBindingLocked(n *Node, move *localMove) {
-	t.deleteFormerBindingLocked(n)
-	n.formerBinding, t.formerBindings[n.name] = formerBinding{n.name, move}, n
+// formerName describes a name with which a late revalidation of a node can arrive.
+type formerName struct {
+	// move is nil unless a caller of this mount has renamed the node.
+	move *localMove
+	// isMixed reports a result of listMixedNames, which the node has never had.
+	isMixed bool
+}
+
+// listMixedNames returns what a revalidation of oldName can request after a move to newComponent. Before Linux 6.14,
+// fuse_dentry_revalidate reads the parent, then the length of the name, and its bytes only when the mount reads the request.
+func listMixedNames(oldName nodeName, newComponent string) []nodeName {
+	lengthWithTerminator := len(oldName.name) + 1
+	return []nodeName{
+		{oldName.parentID, newComponent},
+		{oldName.parentID, newComponent[:min(len(newComponent), lengthWithTerminator)]},
+	}
+}
+
+func (t *Table) addFormerNameLocked(n *Node, name nodeName, former formerName) {
+	n.formerNames[name], t.formerBindings[name] = former, n
 }
 
 // recordFormerBinding precedes the move of n to a placeholder.
 func (t *Table) recordFormerBinding(n *Node) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.recordFormerBindingLocked(n, nil)
+	t.recordMoveLocked(n, n.name, nil)
 }
 
 func (t *Table) deleteFormerBindingLocked(n *Node) {
-	if t.formerBindings[n.formerBinding.name] == n {
-		delete(t.formerBindings, n.formerBinding.name)
+	for name := range n.formerNames {
+		if t.formerBindings[name] == n {
+			delete(t.formerBindings, name)
+		}
 	}
-	n.formerBinding = formerBinding{}
+	n.formerNames = nil
 }
 
 // deleteFormerBinding records that the kernel has not moved its entry of n, so that a revalidation must detach it.
@@ -37,7 +75,7 @@ func (t *Table) deleteFormerBinding(n *Node) {
 	t.deleteFormerBindingLocked(n)
 }
 
-// findLastBinding returns the result of findBinding, and that or the directory that has left name. Both may be nil.
+// findLastBinding returns the result of findBinding, and that or the node that has left name. Both may be nil.
 func (t *Table) findLastBinding(name nodeName) (bound, last *Node) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -47,20 +85,21 @@ func (t *Table) findLastBinding(name nodeName) (bound, last *Node) {
 	return nil, t.formerBindings[name]
 }
 
-// findFormerBinding reports whether name is the last that n has left. n may be nil.
-func (t *Table) findFormerBinding(n *Node, name nodeName) (_ formerBinding, hasLeft bool) {
+// findFormerName reports whether n has left name. n may be nil.
+func (t *Table) findFormerName(n *Node, name nodeName) (_ formerName, hasLeft bool) {
 	if n == nil {
-		return formerBinding{}, false
+		return formerName{}, false
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return n.formerBinding, n.formerBinding.name == name && t.bindings[name] != n
+	former, isRecorded := n.formerNames[name]
+	return former, isRecorded && t.bindings[name] != n
 }
 
 // isLateRevalidation reports whether the LOOKUP of threadID is for the entry of last, which has left name.
 // move is nil if another client has renamed it.
 func (r *Resolver) isLateRevalidation(threadID uint32, name nodeName, last *Node) (move *localMove, isLate bool) {
-	former, hasLeft := r.Nodes.findFormerBinding(last, name)
+	former, hasLeft := r.Nodes.findFormerName(last, name)
 	if !hasLeft || !r.Inspector.IsRevalidating(threadID) {
 		return nil, false
 	}

@@ -48,10 +48,16 @@ func (r *Resolver) LookUp(ctx context.Context, threadID uint32, parent *Node, co
 	}
 }
 
+// InterceptLookups makes hook follow each read of a name from the store. Tests delay a result with it.
+func (r *Resolver) InterceptLookups(hook func(name string)) { r.afterLookupRead.Store(&hook) }
+
 func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *Node, name nodeName) (Entry, error) {
 	bound, last := r.Nodes.findLastBinding(name)
 	move := bound.findMove(name)
 	attributes, err := r.lookUpName(ctx, threadID, parent, name.name, bound)
+	if hook := r.afterLookupRead.Load(); hook != nil {
+		(*hook)(name.name)
+	}
 	r.formerParents.Delete(threadID)
 	// df finds a temporary name in the mount table.
 	if bound != nil && bound.IsRegular && fs.GetErrno(err) == unix.ENOENT && name.name == getTemporaryName(bound) {

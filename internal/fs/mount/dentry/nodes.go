@@ -34,8 +34,8 @@ type Node struct {
 	// These fields are guarded by Table.mutex.
 
 	// name is where the node was last bound. The binding may have been replaced since.
-	name          nodeName
-	formerBinding formerBinding
+	name        nodeName
+	formerNames map[nodeName]formerName
 	// lookupCount is the kernel's reference count.
 	lookupCount uint64
 	// appenderThreadID is the thread that is opening the node with O_APPEND, or 0.
@@ -98,7 +98,7 @@ type Table struct {
 	nodes map[uint64]*Node
 	// bindings[name].name == name.
 	bindings map[nodeName]*Node
-	// formerBindings[name].formerBinding.name == name, and name has not been bound since.
+	// name is in formerBindings[name].formerNames, and name has not been bound since.
 	formerBindings map[nodeName]*Node
 	// lastGrantedNodes[name].grant.name == name. It outlasts the grant, as a call that has used the entry can.
 	lastGrantedNodes map[nodeName]*Node
@@ -339,7 +339,7 @@ func (t *Table) rename(oldName, newName nodeName, isExchange bool) {
 	if !isExchange {
 		displaced = nil
 		if move := moved.findMove(oldName); move != nil {
-			t.recordFormerBindingLocked(moved, move)
+			t.recordMoveLocked(moved, newName, move)
 		}
 	}
 	t.bindLocked(oldName, displaced)
@@ -431,7 +431,7 @@ func (t *Table) rebind(n *Node, name nodeName, recordFormerName func(nodeName)) 
 		return t.bindings[name] == n
 	}
 	if t.bindings[n.name] == n {
-		t.recordFormerBindingLocked(n, nil)
+		t.recordMoveLocked(n, name, nil)
 		t.bindLocked(n.name, nil)
 	}
 	recordFormerName(n.name)

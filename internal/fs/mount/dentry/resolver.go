@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -65,6 +66,8 @@ type Resolver struct {
 	formerParents sync.Map
 	// parentLinkCalls holds the calls that have read a symbolic link with "..".
 	parentLinkCalls lastCalls
+	// afterLookupRead is nil except in tests.
+	afterLookupRead atomic.Pointer[func(name string)]
 }
 
 // NewResolver returns a Resolver that the caller must close.

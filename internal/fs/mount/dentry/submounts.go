@@ -48,6 +48,8 @@ type submountKeeper struct {
 	movingNodes sync.Map
 	// These count those calls, and the calls of startFileMove.
 	startedMoveCount, endedMoveCount atomic.Uint64
+	// callerMoveCount counts the directories that the lookups of other threads have rebound, possibly to an outdated name.
+	callerMoveCount atomic.Uint64
 	// retryingThreads has the ID of each thread whose call the kernel may repeat because a move has yet to end.
 	// The value is a func() bool that reports whether the call has failed.
 	retryingThreads sync.Map
@@ -177,10 +179,15 @@ func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, par
 			if k.prepareMove(ctx, k.Nodes.getName(moved), moved) != nil {
 				return nil, ErrKeepEntry
 			}
-			if k.Nodes.rebind(moved, name, func(formerName nodeName) { k.formerNames.Store(formerName, moved) }) {
+			isOwnThread := k.IsOwnThread(threadID)
+			if k.Nodes.rebind(moved, name, func(formerName nodeName) {
+				if k.formerNames.Store(formerName, moved); !isOwnThread {
+					k.callerMoveCount.Add(1)
+				}
+			}) {
 				kept = moved
 			}
-			if !k.IsOwnThread(threadID) {
+			if !isOwnThread {
 				k.startMove(moved, k.Nodes.getPath(moved)) // The caller may itself hold the locks of a rename.
 				k.retryingThreads.Store(threadID, func() bool { return !k.hasEntryAtBoundName(moved) })
 			}
@@ -324,10 +331,12 @@ func (k *submountKeeper) startMove(directory *Node, path string) <-chan bool {
 	return result
 }
 
-// runMove repeats attemptMove while that may have failed because another client has renamed directory again.
+// runMove repeats attemptMove while that may have failed because another client has renamed directory again,
+// or because a lookup that has read an earlier name has moved the entry back.
 func (k *submountKeeper) runMove(ctx context.Context, directory *Node, path string) error {
 	// Only the change time shows a rename to another name and back.
 	for lastChangeTime := (time.Time{}); ; {
+		callerMoveCount := k.callerMoveCount.Load()
 		err := k.RunOwnCall(func() error {
 			for {
 				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
@@ -344,7 +353,8 @@ func (k *submountKeeper) runMove(ctx context.Context, directory *Node, path stri
 		if attributesError != nil || pathError != nil {
 			return err
 		}
-		mayBeOutdated := errors.Is(err, unix.EINTR) || currentPath != path || !attributes.ChangeTime.Equal(lastChangeTime)
+		mayBeOutdated := errors.Is(err, unix.EINTR) || currentPath != path || !attributes.ChangeTime.Equal(lastChangeTime) ||
+			k.callerMoveCount.Load() != callerMoveCount
 		if !mayBeOutdated || !clock.Sleep(ctx, kernelPollInterval) {
 			return err
 		}
