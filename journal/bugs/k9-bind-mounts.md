@@ -28,7 +28,7 @@
 
 On a busy machine, batches of five renames to distinct names lost the mount in 9 of 216 before, and in 0 of 319 afterwards. Between two names they lost it in 22 of 223 before, in 3 of 194 with the first two changes, and in 1 of 627 with all. A build with a trace lost none of 917. Only the first cause has a forced test, `TestLateRevalidationKeepsBindMountThroughSeveralRemoteRenames`.
 
-**A ninth fix** covers the rest of those batches. The suspect, `IsRevalidating` under signals, was wrong: a waiting thread wakes at most twice. A trace of every failed move and of every error given to a revalidation showed the first cause below, 3 times in about 750 batches on a busy machine. The others were found by reading, and each has a forced test that failed before.
+**A ninth fix** covers the rest of those batches. The suspect, `IsRevalidating` under signals, was wrong: a waiting thread wakes at most twice. A trace of every failed move and of every error given to a revalidation showed the first cause below, 3 times in 1,546 batches on a busy machine. One of them gave a revalidation `ENOENT`; none lost its mount on Linux 7.3, so the earlier 1 of 627 is not proven to be this. The others were found by reading, and each has a forced test that failed before.
 
 | Cause | Fix | Test |
 |---|---|---|
