@@ -38,8 +38,8 @@ func buildRoot() []*wire.Operation {
 	return operations
 }
 
-func buildEpochRaise(epoch int64) *wire.Operation {
-	return kvclient.Update(schema.EpochGroup, schema.EpochKey(), kvclient.RaiseField(schema.EpochFieldCurrent, epoch)).WithMark()
+func buildEpochRaise(epoch int64, changes ...*wire.FieldChange) *wire.Operation {
+	return kvclient.Update(schema.EpochGroup, schema.EpochKey(), append(changes, kvclient.RaiseField(schema.EpochFieldCurrent, epoch))...).WithMark()
 }
 
 // BuildRecoveryOperations returns what a range that has lost entries must apply before
@@ -50,9 +50,15 @@ func BuildRecoveryOperations(recoveryNumber int64, isEmpty bool) []*wire.Operati
 		kvclient.Update(schema.CounterGroup, schema.InodeCounterKey(), kvclient.AddToField(schema.CounterFieldAllocated, maxLostInodeCount)),
 		kvclient.Update(schema.CounterGroup, schema.InodeCounterKey(), kvclient.RaiseField(schema.CounterFieldAllocated, recoveryNumber*recoveryStride)),
 	}
+	// Running clients and reclaimers remember epochs, so the new one must be above them. As after an outage, the timeout of each session begins with it.
+	epoch := recoveryNumber * recoveryStride
+	changes := []*wire.FieldChange{kvclient.RaiseField(schema.EpochFieldRecovery, epoch+schema.SessionTimeoutEpochs)}
+	for index := range uint32(schema.SessionGroupCount) {
+		changes = append(changes, kvclient.RaiseField(schema.EpochFieldFirstOutage+index, epoch))
+	}
+	operations = append(operations, buildEpochRaise(epoch, changes...))
 	if isEmpty {
-		// Running clients and reclaimers remember epochs, so the new one must be above them.
-		operations = append(append(operations, buildEpochRaise(recoveryNumber*recoveryStride)), buildRoot()...)
+		operations = append(operations, buildRoot()...)
 	}
 	return operations
 }

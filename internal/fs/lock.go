@@ -162,6 +162,9 @@ func (file *File) trySetLock(ctx context.Context, lock Lock) (int64, error) {
 			if sessionID, err = f.pinInode(ctx, file.open); err != nil {
 				return 0, err
 			}
+			if err = f.fenceEndedSessions(ctx, file.GetInode()); err != nil {
+				return 0, err
+			}
 		}
 		tableTimestamp, err := file.applyLockRequest(ctx, lock.makeRequest(sessionID), lock)
 		// A file that has lost no lock can continue in a new session.

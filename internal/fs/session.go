@@ -41,6 +41,7 @@ type session struct {
 	// isPinRoundRunning keeps the rounds from overlapping.
 	isPinRoundRunning atomic.Bool
 	limits            quotaLimits
+	recovery          recoveryFence
 }
 
 func startSession(ctx context.Context, client *kvclient.Client, clientName string) (*session, error) {
@@ -90,12 +91,13 @@ func readEpoch(ctx context.Context, client *kvclient.Client) (*wire.Value, error
 	return epoch, err
 }
 
-// readEpochAndLimits is readEpoch that also refreshes s.limits, in the same request.
+// readEpochAndLimits is readEpoch that also refreshes s.limits and s.recovery, in the same request.
 func (s *session) readEpochAndLimits(ctx context.Context, client *kvclient.Client) (*wire.Value, error) {
 	results, err := client.Read(ctx, kvclient.ReadKey(schema.EpochGroup, schema.EpochKey()), kvclient.ReadKey(schema.EpochGroup, schema.QuotaStateKey()))
 	if err != nil || results[0].Value == nil {
 		return nil, cmp.Or(err, ErrNotFormatted)
 	}
+	s.recovery.epoch.Store(results[0].Value.GetField(schema.EpochFieldRecovery))
 	return results[0].Value, s.limits.storeState(results[1].Value)
 }
 

@@ -3,6 +3,7 @@ package fs
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
@@ -11,71 +12,96 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const (
-	// sessionNoticeDelay is the time in which a connected client finds that its session has ended.
-	sessionNoticeDelay = 2 * heartbeatInterval
-	// repinDelay is the time in which it then pins its open files under the next session, once their ranges answer.
-	repinDelay = 10 * heartbeatInterval
-)
+// sessionNoticeDelay is the time in which a connected client finds that its session has ended.
+const sessionNoticeDelay = 2 * heartbeatInterval
+
+// recoveryFence is what a client knows of the sessions that a recovery has ended.
+type recoveryFence struct {
+	// epoch is the last schema.EpochFieldRecovery that the client has read.
+	epoch atomic.Int64
+	// removedEpoch equals epoch once those sessions have no pin left.
+	removedEpoch atomic.Int64
+}
 
 // EndAllSessions precedes the recovery of a metadata range, whose pins and locks may go back. A client never compares
 // them with its open files again, but a new session has no lock, and pins every open file. It returns when the clients have noticed.
 func (t *SessionTable) EndAllSessions(ctx context.Context) error {
 	client := t.transactor.kv
-	var operations []*wire.Operation
-	for index := range schema.SessionGroupCount {
-		err := client.VisitPrefix(ctx, schema.FirstSessionGroup+index, schema.HeartbeatPrefix(), func(rows []*wire.Row) error {
-			for _, row := range rows {
-				ended := &wire.Value{Fields: []int64{schema.EndedSessionFieldHasSuccessor: 1}}
-				operations = append(operations, kvclient.Delete(row.Group, row.Key), kvclient.Put(row.Group, schema.EndedSessionKey(schema.ParseTrailingID(row.Key)), ended).WithMark())
-			}
-			return nil
-		})
-		if err != nil {
+	sessionIDs, err := listSessions(ctx, client, schema.HeartbeatPrefix())
+	if err != nil || len(sessionIDs) == 0 {
+		return err
+	}
+	for _, sessionID := range sessionIDs {
+		// Each client gets a whole timeout from the end of its own session.
+		if err := t.raiseRecoveryEpoch(ctx); err != nil {
+			return err
+		}
+		if err := kvclient.IgnoreConditionError(endSession(ctx, client, sessionID, kvclient.Exists())); err != nil {
 			return err
 		}
 	}
-	for pair := range slices.Chunk(operations, 2) {
-		if _, err := client.CommitIdempotent(ctx, pair...); err != nil {
-			return err
-		}
-	}
-	if len(operations) > 0 {
-		clock.Sleep(ctx, sessionNoticeDelay)
-	}
+	clock.Sleep(ctx, sessionNoticeDelay)
 	return ctx.Err()
 }
 
-// WaitForSuccessor precedes the removal of a session that EndAllSessions has ended, whose pins keep the open files that have no name.
-func (t *SessionTable) WaitForSuccessor(ctx context.Context, sessionID uint64) error {
-	client := t.transactor.kv
-	err := client.VisitPrefix(ctx, schema.GetSessionGroup(sessionID), schema.PinIndexPrefix(sessionID), func(rows []*wire.Row) error {
-		for batch := range slices.Chunk(rows, kvclient.MaxBatchLength) {
-			reads := make([]*wire.Read, len(batch))
-			for index, row := range batch {
-				reads[index] = kvclient.ReadKey(schema.ParseTrailingID(row.Key), schema.PinKey(sessionID))
-			}
-			if _, err := client.Read(ctx, reads...); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err == nil && !clock.Sleep(ctx, repinDelay) {
-		return ctx.Err()
+func (t *SessionTable) raiseRecoveryEpoch(ctx context.Context) error {
+	epoch, err := t.ReadEpoch(ctx)
+	recoveryEpoch := epoch.GetField(schema.EpochFieldCurrent) + schema.SessionTimeoutEpochs
+	if err == nil && epoch.GetField(schema.EpochFieldRecovery) < recoveryEpoch {
+		_, err = t.transactor.kv.CommitIdempotent(ctx, kvclient.Update(schema.EpochGroup, schema.EpochKey(), kvclient.RaiseField(schema.EpochFieldRecovery, recoveryEpoch)).WithMark())
 	}
 	return err
 }
 
-// IsPinInUse reports whether sessionID is live, or keeps its pin on inode for a successor. Its removal then releases that pin.
-func (t *SessionTable) IsPinInUse(ctx context.Context, sessionID, inode uint64) (bool, error) {
-	group := schema.GetSessionGroup(sessionID)
-	results, err := t.transactor.kv.Read(ctx,
-		kvclient.ReadKey(group, schema.HeartbeatKey(sessionID)), kvclient.ReadKey(group, schema.EndedSessionKey(sessionID)), kvclient.ReadKey(group, schema.PinIndexKey(sessionID, inode)))
-	if err != nil {
-		return false, err
+// listSessions returns the sessions that have a key with prefix, which is schema.HeartbeatPrefix or schema.EndedSessionPrefix.
+func listSessions(ctx context.Context, client *kvclient.Client, prefix []byte) (sessionIDs []uint64, _ error) {
+	for index := range schema.SessionGroupCount {
+		err := client.VisitPrefix(ctx, schema.FirstSessionGroup+index, prefix, func(rows []*wire.Row) error {
+			for _, row := range rows {
+				sessionIDs = append(sessionIDs, schema.ParseTrailingID(row.Key))
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	return results[0].Value != nil || results[1].Value.GetField(schema.EndedSessionFieldHasSuccessor) != 0 && results[2].Value != nil, nil
+	return sessionIDs, nil
+}
+
+// fenceEndedSessions precedes a lock on inode. Only a pin fences the changes of a lock's holder, and
+// a recovery can lose the lock and keep that pin, until maintenance has removed the ended session.
+func (f *FileSystem) fenceEndedSessions(ctx context.Context, inode uint64) error {
+	recoveryEpoch := f.session.recovery.epoch.Load()
+	if recoveryEpoch == f.session.recovery.removedEpoch.Load() {
+		return nil
+	}
+	// EndAllSessions raises the epoch before each session that it ends, so the list is complete once that epoch has passed.
+	isListComplete := f.session.passedEpoch.Load() >= recoveryEpoch
+	sessionIDs, err := listSessions(ctx, f.kv, schema.EndedSessionPrefix())
+	if err != nil {
+		return err
+	}
+	if len(sessionIDs) == 0 {
+		if isListComplete {
+			f.session.recovery.removedEpoch.Store(recoveryEpoch)
+		}
+		return nil
+	}
+	return f.kv.VisitPrefix(ctx, inode, schema.PinPrefix(), func(rows []*wire.Row) error {
+		var deletions []*wire.Operation
+		for _, row := range rows {
+			if slices.Contains(sessionIDs, schema.ParseTrailingID(row.Key)) {
+				deletions = append(deletions, kvclient.Delete(inode, row.Key))
+			}
+		}
+		return f.kv.CommitByGroup(ctx, deletions)
+	})
+}
+
+// IsSessionLive reports whether sessionID has not ended.
+func (t *SessionTable) IsSessionLive(ctx context.Context, sessionID uint64) (bool, error) {
+	return isSessionLive(ctx, t.transactor.kv, sessionID)
 }
 
 // HasAbandonedLock reports whether inode has a lock of sessionID that neither its client nor the removal of that session will release.

@@ -9,7 +9,6 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -126,14 +125,16 @@ func (r *repairer) repairInode(ctx context.Context, record *inodeRecord) error {
 	return r.commitRepair(ctx, description, operations...)
 }
 
-// resumeReclamation repeats the decision on an orphan that every session has passed. A pinned one waits
+// resumeReclamation makes maintenance repeat the decision on an orphan that every session has passed. A pinned one waits
 // for the release of its pin, which never comes if a recovery has lost the session.
 func (r *repairer) resumeReclamation(ctx context.Context, inode uint64) error {
 	orphan, err := r.config.KV.Get(ctx, inode, schema.OrphanKey())
 	if err != nil || orphan.GetField(schema.OrphanFieldIsPassed) != 1 {
 		return err
 	}
-	return kvclient.IgnoreConditionError(maintenance.NewReclaimer(r.config.KV).ReclaimOrphan(ctx, inode, orphan))
+	// Maintenance decides, because the clients of a recent recovery may still have to pin it again.
+	_, err = r.config.KV.CommitIdempotent(ctx, kvclient.Update(inode, schema.OrphanKey()).WithGuards(kvclient.Exists()).WithMark())
+	return err
 }
 
 func buildEntry(directory uint64, name string, target *inodeRecord) []*wire.Operation {

@@ -19,9 +19,6 @@ import (
 
 const (
 	epochDuration = time.Second
-	// sessionTimeoutEpochs is the lag after which a session expires. An epoch ends only after every
-	// session group has been read or recorded as unavailable, so an outage does not count.
-	sessionTimeoutEpochs = 11
 	// A session group is unavailable after groupOutageTimeout, and until it answers a probe. An epoch waits groupProbeTimeout for the answer.
 	groupOutageTimeout = 2 * time.Second
 	groupProbeTimeout  = 200 * time.Millisecond
@@ -138,7 +135,7 @@ func (m *SessionMonitor) ExpireSessions(ctx context.Context, heartbeats []*wire.
 	}
 	passedEpoch := currentEpoch
 	for _, row := range heartbeats {
-		if !hasNewKeepalive(row) && currentEpoch-max(outageEpoch, row.Value.GetField(schema.HeartbeatFieldObservedEpoch)) >= sessionTimeoutEpochs {
+		if !hasNewKeepalive(row) && currentEpoch-max(outageEpoch, row.Value.GetField(schema.HeartbeatFieldObservedEpoch)) >= schema.SessionTimeoutEpochs {
 			sessionID := schema.ParseTrailingID(row.Key)
 			err := m.sessions.EndSession(ctx, sessionID, kvclient.IsUnchanged(row.Value))
 			if err == nil {
@@ -188,12 +185,7 @@ func (m *SessionMonitor) newRemovalHandler() *handler {
 		matchRow: func(row *wire.Row) (subject, bool) {
 			return subject{inode: schema.ParseTrailingID(row.Key)}, isEndedSessionRow(row)
 		},
-		handleRows: func(ctx context.Context, sessionID uint64, rows []*wire.Row) error {
-			if rows[0].Value.GetField(schema.EndedSessionFieldHasSuccessor) != 0 {
-				if err := m.sessions.WaitForSuccessor(ctx, sessionID); err != nil {
-					return err
-				}
-			}
+		handleRows: func(ctx context.Context, sessionID uint64, _ []*wire.Row) error {
 			return m.sessions.RemoveEndedSession(ctx, sessionID)
 		},
 	}

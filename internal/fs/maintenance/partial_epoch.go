@@ -63,12 +63,12 @@ func (p *partialEpoch) buildPublication(safeEpoch int64) []*wire.Operation {
 
 // passedEpochs tells which epoch every session has passed for an inode.
 type passedEpochs struct {
-	safeEpoch, partialEpoch int64
+	safeEpoch, partialEpoch, recoveryEpoch int64
 	unpinned                schema.InodeSet
 }
 
 func newPassedEpochs(epoch, partial *wire.Value) passedEpochs {
-	return passedEpochs{epoch.GetField(schema.EpochFieldSafe), partial.GetField(0), schema.DecodeInodeSet(partial.GetData())}
+	return passedEpochs{epoch.GetField(schema.EpochFieldSafe), partial.GetField(0), epoch.GetField(schema.EpochFieldRecovery), schema.DecodeInodeSet(partial.GetData())}
 }
 
 func (p passedEpochs) hasPassed(epoch int64, inode uint64) bool {

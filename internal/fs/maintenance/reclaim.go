@@ -33,6 +33,8 @@ type Reclaimer struct {
 type orphanVersion struct {
 	inode     uint64
 	timestamp int64
+	// recoveryEpoch restarts the wait, because a recovery can make the epoch jump.
+	recoveryEpoch int64
 }
 
 // NewReclaimer returns a Reclaimer.
@@ -53,14 +55,15 @@ func (r *Reclaimer) reclaimOrphans(ctx context.Context, rows []*wire.Row) error 
 func (r *Reclaimer) selectDueOrphans(rows []*wire.Row, currentEpoch int64, passed passedEpochs) (due []*wire.Row) {
 	dueEpochs := make(map[orphanVersion]int64, len(rows))
 	for _, row := range rows {
-		version := orphanVersion{row.Group, row.Value.GetTimestamp()}
+		version := orphanVersion{row.Group, row.Value.GetTimestamp(), passed.recoveryEpoch}
 		retentionEpochs := row.Value.GetField(schema.OrphanFieldRetentionSeconds) / int64(epochDuration/time.Second)
 		dueEpoch, isKnown := r.dueEpochs[version]
 		if !isKnown {
 			dueEpoch = currentEpoch + reclaimDelayEpochs + retentionEpochs
 		}
 		dueEpochs[version] = dueEpoch
-		if row.Value.GetField(schema.OrphanFieldIsPassed) == 1 && retentionEpochs == 0 || passed.hasPassed(dueEpoch, row.Group) {
+		isPassed := row.Value.GetField(schema.OrphanFieldIsPassed) == 1 && retentionEpochs == 0 || passed.hasPassed(dueEpoch, row.Group)
+		if isPassed && passed.hasPassed(passed.recoveryEpoch, row.Group) {
 			due = append(due, row)
 		}
 	}
@@ -87,9 +90,9 @@ func (r *Reclaimer) ReclaimOrphan(ctx context.Context, inode uint64, orphan *wir
 		err = r.deleteDeadInode(ctx, inode)
 	case isPinned:
 		sessionID := schema.ParseTrailingID(results[1].Rows[0].Key)
-		if isInUse, err := r.sessions.IsPinInUse(ctx, sessionID, inode); err != nil {
+		if isLive, err := r.sessions.IsSessionLive(ctx, sessionID); err != nil {
 			return err
-		} else if !isInUse {
+		} else if !isLive {
 			return r.sessions.ReleasePin(ctx, sessionID, inode) // The index of the session may lack it; see addPin in package fs.
 		}
 		// The release of that pin marks the record again.

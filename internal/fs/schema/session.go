@@ -25,7 +25,14 @@ const (
 	EpochFieldSafe
 	// EpochFieldFirstOutage begins one field for each session group: the epoch after the last in which it was unavailable.
 	EpochFieldFirstOutage
+	// EpochFieldRecovery is the epoch by which every running client has replaced a session that the last recovery
+	// ended or lost. No inode is reclaimed until the sessions have passed it, and so have pinned their open files again.
+	EpochFieldRecovery = EpochFieldFirstOutage + uint32(SessionGroupCount)
 )
+
+// SessionTimeoutEpochs is the lag after which a session expires. An epoch ends only after every
+// session group has been read or recorded as unavailable, so an outage does not count.
+const SessionTimeoutEpochs = 11
 
 // The fields of a heartbeat key.
 const (
@@ -93,12 +100,12 @@ func PinIndexKey(sessionID, inode uint64) []byte {
 	return binary.BigEndian.AppendUint64(PinIndexPrefix(sessionID), inode)
 }
 
-// EndedSessionFieldHasSuccessor is 1 if a recovery has ended the session, so its client probably runs, and pins its open files again.
-const EndedSessionFieldHasSuccessor = 0
+// EndedSessionPrefix returns the prefix of every EndedSessionKey.
+func EndedSessionPrefix() []byte { return []byte{'x'} }
 
 // EndedSessionKey returns the key that asks maintenance to release the pins and locks of sessionID.
 func EndedSessionKey(sessionID uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{'x'}, sessionID)
+	return binary.BigEndian.AppendUint64(EndedSessionPrefix(), sessionID)
 }
 
 // ParseTrailingID returns the session ID that ends a HeartbeatKey, an
