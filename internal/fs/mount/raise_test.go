@@ -1,12 +1,16 @@
 package mount_test
 
 import (
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 // The kernel raises its size after that reply, whatever the mount has given it since.
@@ -79,4 +83,44 @@ func TestPageReadOvertakesAnOutdatedLowering(t *testing.T) {
 			waitUntil(t, "the size is exact", func() bool { return getCachedSize(t, file.descriptor) == 1 })
 		})
 	}
+}
+
+// The notification of the raise waits for the page of the splice. The read of that page needs a size below the raised one (T400).
+func TestRaiseDoesNotWaitForAPageRead(t *testing.T) {
+	file := startGrowingFile(t)
+	pageRead, releaseRead := blockNextCall(t, &file.beforeRead)
+	defer releaseRead()
+	getResult := startSplice(t, file.descriptor)
+	pageRead.wait(t, "page read")
+	// This client's changes wait for no refresh, and the read raises the cached size.
+	truncateRemotely(t, file.fileSystem, file.writer.GetInode(), 100)
+	require.Len(t, readAt(t, file.descriptor, 200, 0), 100)
+	require.EqualValues(t, 100, getCachedSize(t, file.descriptor))
+	truncateRemotely(t, file.fileSystem, file.writer.GetInode(), 1)
+	releaseRead()
+	require.Equal(t, "o", string(getResult()))
+}
+
+// A later write holds the inode lock and waits for the page, so only its thread shows that the first write has returned (T401).
+func TestPageReadAfterATruncationDoesNotWaitForAReturnedWrite(t *testing.T) {
+	file := startGrowingFile(t)
+	file.write(t, []byte("."), 20000)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	writeAt(t, file.descriptor, []byte("new"), 10000)
+	pageRead, releaseRead := blockNextCall(t, &file.beforeRead)
+	defer releaseRead()
+	getResult := startSplice(t, file.descriptor)
+	pageRead.wait(t, "page read")
+	var writerID atomic.Uint32
+	file.calls.Go(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		writerID.Store(uint32(unix.Gettid()))
+		writeAt(t, file.descriptor, []byte("o"), 0)
+	})
+	waitUntil(t, "the later write waits for the page", func() bool { return caller.IsWaitingForPage(writerID.Load(), unix.SYS_PWRITE64) })
+	truncateRemotely(t, file.fileSystem, file.writer.GetInode(), int64(len("old")))
+	releaseRead()
+	require.Equal(t, "old", string(getResult()))
 }

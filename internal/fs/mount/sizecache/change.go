@@ -8,6 +8,7 @@ import (
 	"context"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 // changeState is the part of Cache that describes the changes through its node.
@@ -19,7 +20,9 @@ type changeState struct {
 	// unappliedUpdate is nil, or the reply to a SETATTR or FALLOCATE request.
 	unappliedUpdate *unappliedUpdate
 	unappliedRaise  unappliedRaise
-	hasLockBarrier  bool
+	// raisingCalls has the replies of unappliedRaise, by the ID of their thread.
+	raisingCalls   map[uint32]raisingCall
+	hasLockBarrier bool
 	// hasShrunk is set by a version that may be shorter than the cached size, until a holder of the inode lock has seen that lowered.
 	hasShrunk bool
 }
@@ -96,6 +99,7 @@ func (c *Cache) applyRaiseLocked() {
 		c.minSize = max(c.minSize, c.unappliedRaise.size)
 	}
 	c.unappliedRaise = unappliedRaise{}
+	clear(c.raisingCalls)
 	c.changed.Broadcast()
 }
 
@@ -142,6 +146,7 @@ func (c *Cache) CompleteChange(ctx context.Context, threadID uint32, endOffset i
 	if err := c.refreshOtherNodes(ctx); err != nil {
 		return err
 	}
+	call := c.findRaisingCall(threadID, endOffset)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, err := c.confirmVersionLocked(ctx, fs.ContentVersion{}); err != nil {
@@ -156,18 +161,19 @@ func (c *Cache) CompleteChange(ctx context.Context, threadID uint32, endOffset i
 			c.tryLoweringLocked(ctx)
 		}
 	}
-	return c.admitRaiseLocked(ctx, threadID, target)
+	return c.admitRaiseLocked(ctx, threadID, call, target)
 }
 
 // AcknowledgeChange replaces CompleteChange for a request whose call an earlier request has completed.
 // It does not fail, because the kernel would report the call as short.
 func (c *Cache) AcknowledgeChange(threadID uint32, endOffset int64) {
+	call := c.findRaisingCall(threadID, endOffset)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_ = c.admitRaiseLocked(c.table.config.Lifetime, threadID, goal{endOffset: endOffset}) // It fails only at the end of the mount.
+	_ = c.admitRaiseLocked(c.table.config.Lifetime, threadID, call, goal{endOffset: endOffset}) // It fails only at the end of the mount.
 }
 
-func (c *Cache) admitRaiseLocked(ctx context.Context, threadID uint32, target goal) error {
+func (c *Cache) admitRaiseLocked(ctx context.Context, threadID uint32, call caller.ChangeCall, target goal) error {
 	c.changeCount++
 	if err := c.correctLocked(ctx, target); err != nil || target.endOffset == 0 {
 		return err
@@ -175,6 +181,7 @@ func (c *Cache) admitRaiseLocked(ctx context.Context, threadID uint32, target go
 	isObservable := c.maxSize < target.endOffset
 	c.allowSizeLocked(target.endOffset)
 	c.recordThreadRaiseLocked(threadID, target.endOffset)
+	c.recordRaisingCallLocked(threadID, raisingCall{call, target.endOffset})
 	if raise := &c.unappliedRaise; raise.size == 0 {
 		*raise = unappliedRaise{threadID: threadID, size: target.endOffset, loweringCount: c.loweringCount}
 	} else if raise.size = max(raise.size, target.endOffset); raise.threadID != threadID {

@@ -13,7 +13,7 @@ import (
 // correctionState is the part of Cache that describes the running drop and raise.
 type correctionState struct {
 	isDropping bool
-	// raisingSize is 0 unless a notification is running. After its raise, that waits for the lock of the last page.
+	// raisingSize is 0 unless a call of raiseSize is running.
 	raisingSize int64
 }
 
@@ -137,7 +137,7 @@ func (c *Cache) startRaiseLocked(size int64, onAbsence func()) {
 	c.startStepLocked(func() {
 		c.kernelInode.RecordSize(size)
 		// The kernel makes the inode of a created file only after the reply.
-		if isRaised = c.table.config.Connection.RaiseSize(c.nodeID, size); !isRaised {
+		if isRaised = c.raiseSize(size); !isRaised {
 			time.Sleep(pollInterval)
 		}
 	}, func() {

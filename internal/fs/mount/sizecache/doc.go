@@ -34,7 +34,7 @@
 //  1. An expiry waits for nothing.
 //  2. A page read waits for the cluster. For anything else it is suspended, and then delays no drop.
 //  3. A drop waits for the page reads that are not suspended.
-//  4. A raise waits for drops, for the mount's stats, and after a SETATTR, for the inode lock.
+//  4. A raise waits for drops, for the mount's stats, and after a SETATTR, for the inode lock. It waits for no page (raise.go).
 //  5. The reply to a change waits for a raise. Its own arrival has proved that the inode lock was free.
 //  6. After a truncation, a splice waits at the gate for the writes that began before it (outdatedwrite.go).
 //

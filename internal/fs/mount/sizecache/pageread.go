@@ -134,6 +134,7 @@ func readPages(ctx context.Context, read pageRead, buffered *bufferedRead) (leng
 func (c *Cache) lowerForReadLocked(ctx context.Context, read pageRead, size int64) error {
 	isPending := func() bool { return c.maxSize > size && c.version.Length == size }
 	for roundCount, roundTime := 0, time.Now(); isPending(); {
+		c.removeReturnedRaisesLocked(size)
 		// A stat that waits for the page of this read prevents another one, and may have lowered the size far enough.
 		if c.tryLoweringLocked(ctx); isPending() {
 			c.measureSizeLocked()

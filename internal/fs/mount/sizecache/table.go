@@ -47,13 +47,13 @@ type Config struct {
 type Table struct {
 	config Config
 	// subscribed maps the ID of each node that has a subscription to its *Cache.
-	subscribed    sync.Map
-	loweringSlots *semaphore.Weighted
+	subscribed                sync.Map
+	loweringSlots, raiseSlots *semaphore.Weighted
 }
 
 // NewTable returns an empty table.
 func NewTable(config Config) *Table {
-	return &Table{config: config, loweringSlots: semaphore.NewWeighted(maxRefreshLoweringCount)}
+	return &Table{config: config, loweringSlots: semaphore.NewWeighted(maxRefreshLoweringCount), raiseSlots: semaphore.NewWeighted(maxBlockedRaiseCount)}
 }
 
 // NewCache returns the cache of a node for which the kernel has no inode yet.
