@@ -60,6 +60,8 @@ type attempt struct {
 	mutations []*wire.Operation
 	// leasedMutations holds the mutations whose keys the caller's next lookup will read.
 	leasedMutations []*wire.Operation
+	// admissionTimes is shared by the attempts of a call. See admitInode.
+	admissionTimes map[admittedInode]clock.Instant
 }
 
 // readSnapshotID identifies values that were read at one instant. The zero value stands for the cache.
@@ -84,13 +86,14 @@ func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, pla
 	contention := contention{startTime: time.Now()}
 	defer func() { contention.reservation.Release() }()
 	var hasMisjudgedFlag bool
+	admissionTimes := map[admittedInode]clock.Instant{}
 	for attemptIndex := 0; ; attemptIndex++ {
 		if err := contention.prepareAttempt(ctx, t.kv, attemptIndex); err != nil {
 			return nil, err
 		}
 		current := &attempt{
 			ctx: ctx, transactor: t, allowsSpeculation: attemptIndex == 0,
-			values: map[storeKey]*loadedValue{},
+			values: map[storeKey]*loadedValue{}, admissionTimes: admissionTimes,
 		}
 		planError := plan(current)
 		if planError == nil {

@@ -122,7 +122,7 @@ func (a *attempt) addInode(credentials Credentials, directory, template accessRe
 	if err := credentials.checkPermission(directory, MayWrite); err != nil {
 		return accessRecord{}, err
 	}
-	if err := a.limits.checkInodeLimit(directory.project); err != nil {
+	if err := a.admitGrowth(a.ctx, directory.project, growth{addsInode: true}); err != nil {
 		return accessRecord{}, err
 	}
 	if err := a.requireUnusedInode(template.inode); err != nil {

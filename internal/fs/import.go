@@ -203,7 +203,7 @@ func (a *attempt) addImportedInode(credentials Credentials, directory accessReco
 	}
 	a.putAccess(access)
 	a.chargeOwner(access, credentials.UserID)
-	if err := a.limits.checkByteLimit(access.project); err != nil && len(imported.DataByOffset) > 0 {
+	if err := a.admitGrowth(a.ctx, access.project, growth{addsBytes: len(imported.DataByOffset) > 0}); err != nil {
 		return access, err
 	}
 	for offset, data := range imported.DataByOffset {

@@ -9,6 +9,7 @@ package fs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -65,12 +66,11 @@ func (t *transactor) isConverting(ctx context.Context, projects ...uint64) (bool
 // checkProjectChange decides whether inode may get a name in newProject. isTransferable reports that it is no directory and keeps no other name.
 // Nothing is refused during a conversion, because two directories of one tree can then have different projects.
 func (a *attempt) checkProjectChange(inode, oldProject, newProject uint64, isTransferable bool) error {
-	refusal := cmp.Or(a.limits.checkInodeLimit(newProject), a.limits.checkByteLimit(newProject))
-	if !isTransferable {
-		refusal = fmt.Errorf("inode %#x is a directory or has another name, and cannot move from project %#x to project %#x: %w", inode, oldProject, newProject, syscall.EXDEV)
-	}
-	if refusal == nil {
-		return nil
+	refusal := fmt.Errorf("inode %#x is a directory or has another name, and cannot move from project %#x to project %#x: %w", inode, oldProject, newProject, syscall.EXDEV)
+	if isTransferable {
+		if refusal = a.admitInode(inode, newProject); !errors.Is(refusal, syscall.EDQUOT) {
+			return refusal
+		}
 	}
 	if isConverting, err := a.isConverting(a.ctx, oldProject, newProject); err != nil || isConverting {
 		return err

@@ -1,7 +1,7 @@
 package fs
 
-// A client enforces quotas before a call has any effect. Checkpoints, revocations,
-// writebacks and maintenance store acknowledged bytes, and pass through none of these checks.
+// A client enforces quotas before a call has any effect: each call that adds to a project passes admitGrowth.
+// Checkpoints, revocations, writebacks and maintenance store acknowledged bytes, and do not.
 
 import (
 	"context"
@@ -12,15 +12,18 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
 	// quotaRefreshInterval is how long a writer relies on the project of its file, and a transaction on the usage of that project.
 	quotaRefreshInterval = time.Second
-	// minCheckedTransactionBytes is the growth from which a transaction reads the usage of its project.
-	minCheckedTransactionBytes = 1 << 20
+	// maxQuotaStateAge is the age from which a call reads the state itself, as after a pause of the process.
+	maxQuotaStateAge = heartbeatInterval + time.Second
+	// quotaStateReadTimeout bounds that read, so that an outage of the system range stops no write.
+	quotaStateReadTimeout = time.Second
 )
 
 // quotaLimits is what the last heartbeat has read of the quotas. It is safe for concurrent use.
@@ -29,10 +32,19 @@ type quotaLimits struct {
 	state atomic.Pointer[wire.QuotaState]
 	// conversionEnds has an element after each change of the state's ConversionDigest. Its capacity is 1.
 	conversionEnds chan struct{}
+	// refreshMutex is held during a read of getQuotaState.
+	refreshMutex *clock.CallMutex
+
+	// mutex guards readTime, and the changes of state.
+	mutex sync.Mutex
+	// readTime is the start of the read that returned state.
+	readTime clock.Instant
+	// refreshTime is the time from which getQuotaState reads the state. It is nil after that has failed.
+	refreshTime atomic.Pointer[clock.Instant]
 }
 
-// storeState takes the value of schema.QuotaStateKey.
-func (l *quotaLimits) storeState(value *wire.Value) error {
+// storeState takes the value of schema.QuotaStateKey, from a read that started at readTime.
+func (l *quotaLimits) storeState(value *wire.Value, readTime clock.Instant) error {
 	var state *wire.QuotaState
 	if value != nil {
 		state = &wire.QuotaState{}
@@ -40,6 +52,13 @@ func (l *quotaLimits) storeState(value *wire.Value) error {
 			return fmt.Errorf("decode the state of the quotas: %w", err)
 		}
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if readTime.Before(l.readTime) {
+		return nil
+	}
+	l.readTime = readTime
+	l.refreshTime.Store(new(readTime.Add(maxQuotaStateAge)))
 	if l.state.Swap(state).GetConversionDigest() != state.GetConversionDigest() {
 		select {
 		case l.conversionEnds <- struct{}{}:
@@ -51,18 +70,52 @@ func (l *quotaLimits) storeState(value *wire.Value) error {
 
 func (l *quotaLimits) hasProjects() bool { return l.state.Load() != nil }
 
-func (l *quotaLimits) checkByteLimit(project uint64) error {
-	if slices.Contains(l.state.Load().GetProjectsAtByteLimit(), project) {
-		return fmt.Errorf("project %#x has reached its limit of bytes: %w", project, syscall.EDQUOT)
+// findDueRefresh returns refreshTime if that has passed, and otherwise nil.
+func (l *quotaLimits) findDueRefresh() *clock.Instant {
+	if refreshTime := l.refreshTime.Load(); refreshTime != nil && l.hasProjects() && !clock.Now().Before(*refreshTime) {
+		return refreshTime
 	}
 	return nil
 }
 
-func (l *quotaLimits) checkInodeLimit(project uint64) error {
-	if slices.Contains(l.state.Load().GetProjectsAtInodeLimit(), project) {
-		return fmt.Errorf("project %#x has reached its limit of inodes: %w", project, syscall.EDQUOT)
+// getQuotaState sends no request while the heartbeats are on time. If its own read fails, the former state applies until the next heartbeat.
+func (t *transactor) getQuotaState(ctx context.Context) *wire.QuotaState {
+	l := t.limits
+	if l.findDueRefresh() != nil && l.refreshMutex.Lock(ctx) == nil {
+		defer l.refreshMutex.Unlock()
+		if readTime, refreshTime := clock.Now(), l.findDueRefresh(); refreshTime != nil {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quotaStateReadTimeout)
+			defer cancel()
+			if value, err := t.kv.Get(ctx, schema.EpochGroup, schema.QuotaStateKey()); err != nil || l.storeState(value, readTime) != nil {
+				l.refreshTime.CompareAndSwap(refreshTime, nil)
+			}
+		}
 	}
-	return nil
+	return l.state.Load()
+}
+
+// growth is what a call adds to a project.
+type growth struct {
+	addsInode, addsBytes bool
+	// storedBytes is the number of bytes that the call adds without sending them, as a commit or a rename does.
+	storedBytes int64
+}
+
+// admitGrowth returns EDQUOT if project has no space for added.
+func (t *transactor) admitGrowth(ctx context.Context, project uint64, added growth) error {
+	if project == 0 || added == (growth{}) {
+		return nil
+	}
+	switch state := t.getQuotaState(ctx); {
+	case added.addsInode && slices.Contains(state.GetProjectsAtInodeLimit(), project):
+		return fmt.Errorf("project %#x has reached its limit of inodes: %w", project, syscall.EDQUOT)
+	case added.addsBytes && slices.Contains(state.GetProjectsAtByteLimit(), project):
+		return fmt.Errorf("project %#x has reached its limit of bytes: %w", project, syscall.EDQUOT)
+	case added.storedBytes >= minReservedBytes:
+		return t.reserveBytes(ctx, project, added.storedBytes)
+	default:
+		return nil
+	}
 }
 
 // knownProject is the project that an open inode had at readTime.
@@ -75,10 +128,10 @@ type knownProject struct {
 // It sends no request while no project is at its limit, and leaves invalid calls to the checks of the write.
 func (file *File) checkQuota(ctx context.Context, offset, length int64) error {
 	f := file.fileSystem
-	if len(f.limits.state.Load().GetProjectsAtByteLimit()) == 0 || length <= 0 || offset < 0 || file.checkWritable() != nil {
+	if len(f.getQuotaState(ctx).GetProjectsAtByteLimit()) == 0 || length <= 0 || offset < 0 || file.checkWritable() != nil {
 		return nil
 	}
-	if known := file.open.project.Load(); known != nil && time.Since(known.readTime) < quotaRefreshInterval && f.limits.checkByteLimit(known.project) == nil {
+	if known := file.open.project.Load(); known != nil && time.Since(known.readTime) < quotaRefreshInterval && f.admitGrowth(ctx, known.project, growth{addsBytes: true}) == nil {
 		return nil
 	}
 	readTime := time.Now()
@@ -87,7 +140,7 @@ func (file *File) checkQuota(ctx context.Context, offset, length int64) error {
 		return err
 	}
 	file.open.project.Store(&knownProject{access.project, readTime})
-	refusal := f.limits.checkByteLimit(access.project)
+	refusal := f.admitGrowth(ctx, access.project, growth{addsBytes: true})
 	if refusal == nil {
 		return nil
 	}
@@ -103,8 +156,8 @@ func (file *File) checkQuota(ctx context.Context, offset, length int64) error {
 
 // checkGrowth refuses a truncation that raises the size of a file whose project is at its limit.
 func (a *attempt) checkGrowth(access accessRecord, size int64) error {
-	refusal := a.limits.checkByteLimit(access.project)
-	if refusal == nil || size == 0 {
+	refusal := a.admitGrowth(a.ctx, access.project, growth{addsBytes: size > 0})
+	if refusal == nil {
 		return nil
 	}
 	if isShrinking, err := a.isStatFieldWithin(access.inode, wire.ExtentFieldLength, size, MaxFileSize); err != nil || isShrinking {
@@ -125,54 +178,4 @@ func (f *FileSystem) findQuota(ctx context.Context, inode uint64) (*wire.Quota, 
 	}
 	quota, err := f.readQuota(ctx, access.project)
 	return quota.Quota, err
-}
-
-// stagedUsage limits the bytes of one Transaction, which no counter includes before its commit. It is safe for concurrent use.
-type stagedUsage struct {
-	mutex sync.Mutex
-	// Writes can overlap, so the file gets at most the lower of byteCount and endOffset.
-	byteCount, endOffset int64
-	// maxFileBytes is the allocated size at which the file would have filled its project at readTime.
-	maxFileBytes int64
-	readTime     time.Time
-}
-
-// admitWrite counts a write of [offset, offset+length) to file, or returns EDQUOT.
-func (u *stagedUsage) admitWrite(ctx context.Context, file *File, offset, length int64) error {
-	if err := file.checkQuota(ctx, offset, length); err != nil || content.ValidateSpan(offset, length) != nil || length == 0 {
-		return err
-	}
-	u.mutex.Lock()
-	u.byteCount, u.endOffset = u.byteCount+length, max(u.endOffset, offset+length)
-	fileBytes, maxFileBytes, isCurrent := min(u.byteCount, u.endOffset), u.maxFileBytes, time.Since(u.readTime) < quotaRefreshInterval
-	u.mutex.Unlock()
-	if fileBytes < minCheckedTransactionBytes || !file.fileSystem.limits.hasProjects() {
-		return nil
-	}
-	if !isCurrent {
-		var err error
-		if maxFileBytes, err = file.readMaxFileBytes(ctx); err != nil {
-			return err
-		}
-		u.mutex.Lock()
-		u.maxFileBytes, u.readTime = maxFileBytes, time.Now()
-		u.mutex.Unlock()
-	}
-	if fileBytes > maxFileBytes {
-		return fmt.Errorf("the transaction writes %d bytes to file %#x, and the quota of its project leaves %d: %w", fileBytes, file.GetInode(), maxFileBytes, syscall.EDQUOT)
-	}
-	return nil
-}
-
-func (file *File) readMaxFileBytes(ctx context.Context) (int64, error) {
-	quota, err := file.fileSystem.findQuota(ctx, file.GetInode())
-	if err != nil || quota.GetMaxByteCount() == 0 {
-		return MaxFileSize, err
-	}
-	attributes, err := file.fileSystem.GetAttributes(ctx, file.GetInode())
-	if err != nil {
-		return 0, err
-	}
-	otherBytes := max(quota.ByteCount-attributes.AllocatedBytes, 0)
-	return max(quota.MaxByteCount-otherBytes, attributes.AllocatedBytes), nil
 }

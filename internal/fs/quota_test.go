@@ -2,7 +2,9 @@ package fs_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -279,5 +281,28 @@ func TestConversionIncludesOpenFilesWithoutAName(t *testing.T) {
 		require.NoError(t, quota.NewCatalog(cluster.kv).DeleteQuota(ctx, "/project"))
 		time.Sleep(enforcementTimeout)
 		require.Zero(t, cluster.readProjectUsage(project))
+	})
+}
+
+func TestNewCoordinatorEnforcesQuotasWhileARangeIsUnavailable(t *testing.T) {
+	runWithNodes(t, 5, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		client.makeDirectory("/project")
+		cluster.setQuota("/project", 3000, 0)
+		files := []*fs.File{client.openFile("/project/a"), client.openFile("/project/b")}
+		slices.SortFunc(files, func(a, b *fs.File) int { return cmp.Compare(a.GetInode(), b.GetInode()) })
+		available, unavailable := files[0], files[1]
+		cluster.SplitRange(unavailable.GetInode())
+		require.NoError(t, writeAt(t, unavailable, make([]byte, 2000), 0))
+		time.Sleep(enforcementTimeout)
+		crashedIndexes := cluster.CrashMajorityOf(unavailable.GetInode())
+		cluster.TransferLeadership(wire.QuotaGroup, (cluster.WaitForLeader(wire.QuotaGroup)+1)%crashedIndexes[0])
+
+		require.NoError(t, writeAt(t, available, make([]byte, 1000), 0))
+		time.Sleep(enforcementTimeout)
+		assertErrno(t, syscall.EDQUOT, writeAt(t, available, []byte("a"), 1000))
+		require.NoError(t, getError(client.SetAttributes(t.Context(), superuser, available.GetInode(), fs.AttributeChanges{Size: new(int64(0))})))
+		time.Sleep(enforcementTimeout)
+		require.NoError(t, writeAt(t, available, []byte("a"), 0))
 	})
 }

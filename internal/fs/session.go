@@ -49,7 +49,7 @@ func startSession(ctx context.Context, client *kvclient.Client, clientName strin
 		clientName = "" // A reader may store no bytes.
 	}
 	startTime, started := clock.Now(), &session{clientName: clientName, renewalMutex: clock.NewCallMutex()}
-	started.limits.conversionEnds = make(chan struct{}, 1)
+	started.limits.conversionEnds, started.limits.refreshMutex = make(chan struct{}, 1), clock.NewCallMutex()
 	sessionID, err := started.registerID(ctx, client)
 	if err != nil {
 		return nil, err
@@ -93,12 +93,13 @@ func readEpoch(ctx context.Context, client *kvclient.Client) (*wire.Value, error
 
 // readEpochAndLimits is readEpoch that also refreshes s.limits and s.recovery, in the same request.
 func (s *session) readEpochAndLimits(ctx context.Context, client *kvclient.Client) (*wire.Value, error) {
+	readTime := clock.Now()
 	results, err := client.Read(ctx, kvclient.ReadKey(schema.EpochGroup, schema.EpochKey()), kvclient.ReadKey(schema.EpochGroup, schema.QuotaStateKey()))
 	if err != nil || results[0].Value == nil {
 		return nil, cmp.Or(err, ErrNotFormatted)
 	}
 	s.recovery.epoch.Store(results[0].Value.GetField(schema.EpochFieldRecovery))
-	return results[0].Value, s.limits.storeState(results[1].Value)
+	return results[0].Value, s.limits.storeState(results[1].Value, readTime)
 }
 
 // buildHeartbeat takes the generation of handles that ended after the read of observedEpoch.

@@ -70,10 +70,12 @@ func (file *File) Begin(ctx context.Context, credentials Credentials) (*Transact
 func (f *FileSystem) getRetention() time.Duration { return f.GetStoreTimeout() + sessionRenewalMargin }
 
 func (file *File) newTransaction(credentials Credentials) *Transaction {
-	return &Transaction{
+	transaction := &Transaction{
 		file: file, credentials: credentials, clearsPrivilegeBits: credentials.clearsPrivilegeBits(),
 		content: file.fileSystem.content.Begin(file.GetInode()),
 	}
+	transaction.content.SetCommitCheck(file.admitCommit)
+	return transaction
 }
 
 // BeginWrite starts a transaction on the file at path. If there is none, a file

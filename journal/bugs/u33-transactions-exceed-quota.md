@@ -1,9 +1,21 @@
-# U33: transactions exceed a byte quota
+# U33: transactions exceeded a byte quota
 
-**Open.** Found by an independent test. Twelve concurrent `nereid write` jobs stored 144 MiB in a project of 16 MiB, ten of them long after plain writes gave `EDQUOT`. One transaction also appended 9 MiB with 1 MiB available, and `ftruncate` in a transaction raised a size at the limit.
+Found by an independent test.
 
-**Cause,** as the tester read it. `Transaction.Commit` (`fs/transaction.go`) checks no quota, nor do its truncation and `fallocate`. `stagedUsage` (`fs/quota_limits.go`) counts only the bytes of one transaction, only at a write. By reading, a rename into a project ignores the size of the file (`fs/project.go`); no test shows that.
+**Symptom.** Twelve concurrent `nereid write` jobs stored 144 MiB in a project of 16 MiB, ten of them long after plain writes gave `EDQUOT`. One transaction also appended 9 MiB with 1 MiB available, and `ftruncate` in a transaction raised a size at the limit. A rename ignored the size of its file.
 
-**No fix has been tried.** Candidates: check the growth of the file against the current usage at the commit, and the size of a file at its rename.
+**Cause.** Only the writes of a transaction were checked, each transaction by itself. The design also assumed that a delay of the usage bounds the overshoot. That holds for writes, but a commit or a rename adds any number of bytes at once.
 
-**Expected failure.** `quota_limit_bypassed.py`, also with `TRIGGER=append` and `TRIGGER=truncate`.
+**Fix.** Every call that adds to a project passes `admitGrowth`. A commit does so after its last piece is staged, with the exact growth of its file. From 1 MiB, it and a rename also take their bytes from the project's allowance, which is one counter in the system range. The coordinator keeps that at the limit, less the usage and the reservations of the last 3 s. A call that fits only without those reservations waits, so counting them twice refuses nothing.
+
+A client whose list of full projects is over 3 s old, as after a pause, reads it before it admits a call. A large commit does not depend on that list, and repeats a reservation whose reply came after its expiry.
+
+| Option | Outcome |
+|---|---|
+| Compare with the stored usage at the commit | An earlier attempt, in which an independent test got past the limit with a paused client. Commits within one round of the coordinator would not see each other either. |
+| Make the reservation a condition of the commit | A failed commit ends a staged request, so bytes that are counted twice would be refused for good. |
+| Sum all ranges at the commit | One unavailable range would stop every commit. |
+
+**Cost.** A commit that writes at least 1 MiB reads the project of its file. In a project with a limit of bytes it takes two more reads and one commit in the system range, and fails without that range. A rename into a project reads the file's size. Close to the limit, both wait up to 4 s. With projects, the first write 3 s into an outage of the system range waits for 1 s.
+
+**Tests.** `TestSimultaneousCommitsAndRenamesStayWithinAQuota`, `TestCommitCountsOnlyTheGrowthOfItsFile`, `TestCommitAtTheLimitRefusesOnlyGrowth`, `TestClientThatMissedItsHeartbeatsObeysTheCurrentQuota`, `quota_limit_bypassed.py`.

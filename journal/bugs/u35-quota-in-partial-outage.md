@@ -1,9 +1,15 @@
-# U35: no quota is updated while a metadata range is unavailable
+# U35: no quota was updated while a metadata range was unavailable
 
-**Open.** Found by an independent test, which killed two of five nodes, one of them the leader of the system range. A project in an available range then took 40 MiB at 1 MiB/s, with a limit of 5 MiB. Freed space does not count either. If the system range keeps its leader, the limit holds.
+Found by an independent test, which killed two of five nodes, one of them the leader of the system range.
 
-**Cause,** as the tester read it. A new coordinator (`fs/quota/coordinator.go`) publishes no usage until it has read every metadata range.
+**Symptom.** A project in an available range took 40 MiB at 1 MiB/s, with a limit of 5 MiB. Freed space did not count either.
 
-**No fix has been tried.** Candidates: publish the sum of the available ranges as a lower bound, or store the last usage of each range in the system range.
+**Cause.** The last report of each range was only in the coordinator's memory, and a new one published no usage until it had them all.
 
-**Expected failure.** `quota_unenforced_in_partial_outage.py`.
+**Fix.** The coordinator stores the usage of the projects in each range, and uses that for a range without a report. Splits and merges move counters between ranges, so a stored report is replaced only by reports that cover all of it.
+
+**Rejected.** The sum of the available ranges is no lower bound: after a split, one half has the counters of the other, which can then be negative. The stored total plus the changes since the election would lose the writes during that election.
+
+**Cost.** Two more scans of the system range in each round, and one more row for each range whose projects have changed.
+
+**Tests.** `TestNewCoordinatorEnforcesQuotasWhileARangeIsUnavailable`, `TestStoredReportIsReplacedOnlyAsAWhole`, `quota_unenforced_in_partial_outage.py`.

@@ -45,6 +45,8 @@ type Transaction struct {
 	run Span
 	// effect is set by Commit.
 	effect Effect
+	// checkCommit is nil unless SetCommitCheck has set it.
+	checkCommit func(context.Context, Effect) error
 }
 
 // Effect describes a transaction without its bytes: the truncations to each of Sizes in turn, and then the writes of Intervals.
@@ -52,6 +54,8 @@ type Effect struct {
 	Sizes []int64
 	// Intervals have only an offset and a length. They may overlap.
 	Intervals []*wire.Extent
+	// MinSize is the size to which Extend raises the file after the truncations, or 0.
+	MinSize int64
 }
 
 // layer is a truncation, or a set of writes under one source.
@@ -65,6 +69,12 @@ type layer struct {
 // Begin returns a Transaction on inode. The caller must call Commit or Abort.
 func (s *Store) Begin(inode uint64) *Transaction {
 	return &Transaction{store: s, inode: inode, semaphore: make(chan struct{}, 1), maxIntervalCount: maxTransactionIntervalCount}
+}
+
+// SetCommitCheck must precede every other call. Commit calls check when all bytes are staged,
+// just before it sends a commit, and fails with its error. check must not call the transaction.
+func (t *Transaction) SetCommitCheck(check func(context.Context, Effect) error) {
+	t.checkCommit = check
 }
 
 // runStep runs step exclusively, and makes its error permanent.
@@ -196,6 +206,7 @@ func (t *Transaction) Commit(ctx context.Context, operations ...*wire.Operation)
 func (t *Transaction) GetEffect() Effect { return t.effect }
 
 func (t *Transaction) describeEffect() (effect Effect) {
+	effect.MinSize = t.minSize
 	lowestSize := int64(math.MaxInt64)
 	addInterval := func(offset, endOffset int64) {
 		if length := min(endOffset, lowestSize) - offset; length > 0 {
@@ -229,6 +240,9 @@ func (t *Transaction) commitLayers(ctx context.Context, operations []*wire.Opera
 		return nil, nil
 	}
 	if t.stage == nil && len(t.pending) <= maxInlineLength {
+		if err := t.runCommitCheck(ctx); err != nil {
+			return nil, err
+		}
 		write := t.buildChange(operations)
 		if len(t.pending) == 0 {
 			return t.store.commitChange(ctx, nil, write)
@@ -242,7 +256,20 @@ func (t *Transaction) commitLayers(ctx context.Context, operations []*wire.Opera
 	if err := t.stagePending(ctx); err != nil {
 		return nil, err
 	}
+	if err := t.stage.waitForPieces(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.runCommitCheck(ctx); err != nil {
+		return nil, err
+	}
 	return t.store.commitStaged(ctx, t.stage, t.buildChange(operations))
+}
+
+func (t *Transaction) runCommitCheck(ctx context.Context) error {
+	if t.checkCommit == nil {
+		return nil
+	}
+	return t.checkCommit(ctx, t.effect)
 }
 
 // buildChange clips the map only once, at the lowest size, and releases the bytes that a later truncation

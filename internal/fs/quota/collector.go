@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,4 +73,10 @@ func (c *collector) sumReports() wire.UsageTable {
 		return nil
 	}
 	return c.reports.sumCounters()
+}
+
+func (c *collector) listReports() reportSet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.reports)
 }

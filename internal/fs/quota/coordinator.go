@@ -58,8 +58,11 @@ type term struct {
 	catalog   *Catalog
 	summary   *atomic.Pointer[wire.UsageSummary]
 	collector collector
-	// collectionTime is the start of the collector's last round. Only runRound uses it.
+	// Only runRound uses the next three fields. collectionTime is the start of the collector's last round.
 	collectionTime time.Time
+	hasQuotas      bool
+	// reservationSamples holds those that have not expired, in order.
+	reservationSamples []reservationSample
 	// isUsageComplete is used only by countOldInodes.
 	isUsageComplete bool
 }
@@ -89,9 +92,9 @@ func (t *term) runJobs(ctx context.Context) {
 	t.collector.calls.Wait()
 }
 
-// runRound collects the counters, and stores what has changed. While a range has yet to report, the stored usage decides which limits are reached.
+// runRound collects the counters, and stores what has changed.
 func (t *term) runRound(ctx context.Context) error {
-	if last := t.summary.Load(); last == nil || len(last.Quotas) > 0 || time.Since(t.collectionTime) >= idleCollectionInterval {
+	if last := t.summary.Load(); last == nil || t.hasQuotas || time.Since(t.collectionTime) >= idleCollectionInterval {
 		t.collectionTime = time.Now()
 		t.collector.startRound(ctx, last.GetInodeCount())
 	}
@@ -100,9 +103,10 @@ func (t *term) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var operations []*wire.Operation
-	if accounts := t.collector.sumReports(); accounts != nil {
-		operations = t.applyUsage(quotas, accounts)
+	t.hasQuotas = len(quotas) > 0
+	operations, err := t.updateUsage(ctx, quotas)
+	if err != nil {
+		return err
 	}
 	storedState, err := t.KV.Get(ctx, schema.EpochGroup, schema.QuotaStateKey())
 	if err != nil {
@@ -118,21 +122,34 @@ func (t *term) runRound(ctx context.Context) error {
 	return t.KV.CommitByGroup(ctx, operations)
 }
 
-// applyUsage sets the usage of quotas and the summary, and returns the updates of the records that have changed.
-func (t *term) applyUsage(quotas []fs.StoredQuota, accounts wire.UsageTable) (updates []*wire.Operation) {
-	usages, total := accounts.SumProjects()
-	summary := &wire.UsageSummary{ByteCount: total.ByteCount, InodeCount: total.InodeCount}
+// updateUsage sets the usage of quotas and the summary, and returns the changes of the keys that depend on the usage.
+func (t *term) updateUsage(ctx context.Context, quotas []fs.StoredQuota) ([]*wire.Operation, error) {
+	reportValues, err := t.readUsageKeys(ctx, schema.RangeUsagePrefix())
+	if err != nil {
+		return nil, err
+	}
+	allowances, err := t.readUsageKeys(ctx, schema.AllowancePrefix())
+	if err != nil {
+		return nil, err
+	}
+	reports := completeReports(t.collector.listReports(), decodeReports(reportValues))
+	usages, _ := reports.sumCounters().SumProjects()
+	operations, summary := buildReportChanges(reportValues, reports), &wire.UsageSummary{}
 	for _, quota := range quotas {
 		// A recovery can leave a sum negative.
 		byteCount, inodeCount := max(usages[quota.Project].ByteCount, 0), max(usages[quota.Project].InodeCount, 0)
 		if byteCount != quota.ByteCount || inodeCount != quota.InodeCount {
 			quota.ByteCount, quota.InodeCount = byteCount, inodeCount
-			updates = append(updates, quota.BuildUpdate())
+			operations = append(operations, quota.BuildUpdate())
 		}
 		summary.Quotas = append(summary.Quotas, quota.Quota)
 	}
-	t.summary.Store(summary)
-	return updates
+	if accounts := t.collector.sumReports(); accounts != nil {
+		_, total := accounts.SumProjects()
+		summary.ByteCount, summary.InodeCount = total.ByteCount, total.InodeCount
+		t.summary.Store(summary)
+	}
+	return append(operations, buildAllowanceChanges(allowances, quotas, t.recordReservations(allowances))...), nil
 }
 
 // buildStateChange returns the operation that makes the value of schema.QuotaStateKey describe quotas, or nil if stored does.

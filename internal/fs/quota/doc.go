@@ -10,6 +10,8 @@
 //	-------------------------------------------------------------  --------------
 //	collect the counters that have changed, from every node        collector.go
 //	store each project's usage, and the projects at a limit        coordinator.go
+//	  and the usage of each range, for its outages                 stored_reports.go
+//	  and the bytes that commits and renames may reserve           allowance.go
 //	convert the directories that enter or leave a project          conversion.go
 //	count the inodes of disk formats 1 to 3                        conversion.go
 //

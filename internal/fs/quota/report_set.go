@@ -23,13 +23,32 @@ type sourcedReport struct {
 // addReport replaces the reports that overlap report, unless one of them is newer.
 func (s *reportSet) addReport(report *wire.UsageReport, address string) {
 	reports := *s
-	startIndex := sort.Search(len(reports), func(index int) bool { return reports[index].LastGroup >= report.FirstGroup })
-	endIndex := sort.Search(len(reports), func(index int) bool { return reports[index].FirstGroup > report.LastGroup })
+	startIndex, endIndex := s.findOverlapping(report)
 	if !slices.ContainsFunc(reports[startIndex:endIndex], func(other sourcedReport) bool {
 		return cmp.Or(cmp.Compare(other.Generation, report.Generation), cmp.Compare(other.Timestamp, report.Timestamp)) > 0
 	}) {
 		*s = slices.Replace(reports, startIndex, endIndex, sourcedReport{report, address})
 	}
+}
+
+// findOverlapping returns the indexes of the reports that share a group with report.
+func (s *reportSet) findOverlapping(report *wire.UsageReport) (startIndex, endIndex int) {
+	reports := *s
+	return sort.Search(len(reports), func(index int) bool { return reports[index].LastGroup >= report.FirstGroup }),
+		sort.Search(len(reports), func(index int) bool { return reports[index].FirstGroup > report.LastGroup })
+}
+
+// coversGroups reports whether each group of report has a report in s.
+func (s *reportSet) coversGroups(report *wire.UsageReport) bool {
+	startIndex, endIndex := s.findOverlapping(report)
+	nextGroup := report.FirstGroup
+	for _, other := range (*s)[startIndex:endIndex] {
+		if other.FirstGroup > nextGroup {
+			return false
+		}
+		nextGroup = other.LastGroup + 1
+	}
+	return nextGroup > report.LastGroup
 }
 
 // findGap returns the first interval of metadata groups that no report covers.

@@ -34,3 +34,30 @@ func TestReportsAreSummedOnlyIfTheNewestCoverEveryGroup(t *testing.T) {
 		require.Equal(t, step.expectedCount, total.InodeCount, step.name)
 	}
 }
+
+func TestStoredReportIsReplacedOnlyAsAWhole(t *testing.T) {
+	// Each element is a first group, a last group and a number of inodes.
+	buildReports := func(elements ...[3]uint64) (reports reportSet) {
+		for _, element := range elements {
+			reports.addReport(&wire.UsageReport{FirstGroup: element[0], LastGroup: element[1], Counters: []*wire.UsageCounter{{InodeCount: int64(element[2])}}}, "")
+		}
+		return reports
+	}
+	stored := buildReports([3]uint64{10, 19, 1}, [3]uint64{20, 29, 2})
+	for name, testCase := range map[string]struct {
+		collected     reportSet
+		expectedCount int64
+	}{
+		"no report":                     {nil, 3},
+		"a range without a stored one":  {buildReports([3]uint64{30, 39, 100}), 103},
+		"one of the ranges":             {buildReports([3]uint64{10, 19, 100}), 102},
+		"half of a split":               {buildReports([3]uint64{10, 14, 100}), 3},
+		"both halves":                   {buildReports([3]uint64{10, 14, 100}, [3]uint64{15, 19, 200}), 302},
+		"a merge":                       {buildReports([3]uint64{10, 29, 100}), 100},
+		"a boundary moved toward a gap": {buildReports([3]uint64{10, 14, 100}, [3]uint64{15, 24, 200}), 3},
+	} {
+		reports := completeReports(testCase.collected, stored)
+		_, total := reports.sumCounters().SumProjects()
+		require.Equal(t, testCase.expectedCount, total.InodeCount, name)
+	}
+}

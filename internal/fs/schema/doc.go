@@ -13,8 +13,10 @@
 //	                 u                    changes with each correction of the usage
 //	EpochGroup       e *                  the current and the safe reclamation epoch
 //	                 q                    the projects that have reached a limit
-//	ConversionGroup  c project directory  a directory whose entries may lack its project
 //	                 p                    the safe epoch of the inodes that no session has failed to pin
+//	ConversionGroup  c project directory  a directory whose entries may lack its project
+//	UsageGroup       a project            the bytes that clients may reserve
+//	                 r group              the last usage of the projects in one range
 //	session shard    h session            heartbeat and client name; exists while the session is live
 //	                 i session inode      index of the session's pins
 //	                 w session owner ...  a call that waits for a record lock while its owner holds one

@@ -27,11 +27,11 @@ def check_concurrent_transactions(cluster: Cluster, is_control: bool) -> tuple[b
 
     for descriptor in descriptors[:2] if is_control else descriptors:
         stage_write(descriptor)
-    for descriptor in descriptors[:2]:
-        fcntl.ioctl(descriptor, IOCTL_COMMIT)
+    fcntl.ioctl(descriptors[0], IOCTL_COMMIT)
+    outcomes = [get_outcome(fcntl.ioctl, descriptors[1], IOCTL_COMMIT)]
     time.sleep(PROPAGATION_SECONDS)
-    outcome = get_outcome(finish_last_transaction)
-    return outcome != "EDQUOT", f"a commit of 8 MiB, with 16 of 10 MiB used: {outcome}"
+    outcomes.append(get_outcome(finish_last_transaction))
+    return outcomes != ["EDQUOT"] * 2, f"two commits of 8 MiB, with 8 of 10 MiB used: {outcomes}"
 
 
 def check_appending_transaction(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
