@@ -60,6 +60,8 @@ type attempt struct {
 	mutations []*wire.Operation
 	// leasedMutations holds the mutations whose keys the caller's next lookup will read.
 	leasedMutations []*wire.Operation
+	// fileNames holds the results of getFileNames, with the changes of this attempt. It may be nil.
+	fileNames map[uint64]*fileNames
 	// admissionTimes is shared by the attempts of a call. See admitInode.
 	admissionTimes map[admittedInode]clock.Instant
 }

@@ -126,7 +126,7 @@ func (d *Directory) readPage(ctx context.Context, read readFunction, pageIndex i
 	}
 	page := make([]Entry, 0, len(rows)+2)
 	if pageIndex == 0 {
-		page = append(page, Entry{".", inode, syscall.S_IFDIR}, Entry{"..", parent, syscall.S_IFDIR})
+		page = append(page, Entry{Name: ".", Inode: inode, Type: syscall.S_IFDIR}, Entry{Name: "..", Inode: parent, Type: syscall.S_IFDIR})
 	}
 	for _, row := range rows {
 		page = append(page, decodeEntry(schema.ParseName(row.Key), row.Value))

@@ -16,6 +16,8 @@ type Entry struct {
 	Inode uint64
 	// Type holds the S_IFMT bits of the inode's mode.
 	Type uint32
+	// nameGroupID is schema.EntryFieldNameGroupID.
+	nameGroupID int64
 }
 
 // decodeEntry returns an Entry with Inode 0 if value is nil.
@@ -24,7 +26,17 @@ func decodeEntry(name string, value *wire.Value) Entry {
 		Name:  name,
 		Inode: uint64(value.GetField(schema.EntryFieldInode)),
 		Type:  uint32(value.GetField(schema.EntryFieldType)),
+
+		nameGroupID: value.GetField(schema.EntryFieldNameGroupID),
 	}
+}
+
+func (e Entry) encode() *wire.Value {
+	fields := []int64{schema.EntryFieldInode: int64(e.Inode), schema.EntryFieldType: int64(e.Type)}
+	if e.nameGroupID != 0 {
+		fields = append(fields, e.nameGroupID)
+	}
+	return &wire.Value{Fields: fields}
 }
 
 func (e Entry) exists() bool { return e.Inode != 0 }
@@ -146,8 +158,7 @@ func (a *attempt) setEntry(entry locatedEntry, target Entry) {
 	}
 	if target.exists() {
 		entryDelta++
-		fields := []int64{schema.EntryFieldInode: int64(target.Inode), schema.EntryFieldType: int64(target.Type)}
-		a.addLeasedMutations(kvclient.Put(directory, key, &wire.Value{Fields: fields}))
+		a.addLeasedMutations(kvclient.Put(directory, key, target.encode()))
 	} else {
 		a.addMutations(kvclient.Delete(directory, key))
 	}
@@ -177,6 +188,8 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 		linkChange = kvclient.SetField(schema.StatFieldLinkCount, 0)
 		// This fails the conditions of every transaction that would add an entry.
 		a.addMutations(kvclient.Update(entry.Inode, schema.AccessKey(), kvclient.SetField(schema.AccessFieldParent, 0)))
+	} else if err := a.unlinkFromProject(entry); err != nil {
+		return err
 	}
 	var ancestorChanges []*wire.FieldChange
 	if entry.Type == syscall.S_IFREG {

@@ -45,10 +45,11 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		if a.addMutations(addLink); mayBeUnnamed {
 			a.addMutations(buildRetentionEnd(inode))
 		}
-		if err := a.linkToProject(access, entry.directory); err != nil {
+		link, err := a.linkToProject(access, entry.directory)
+		if err != nil {
 			return err
 		}
-		a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
+		a.setEntry(entry, link)
 		return a.dropLink(entry)
 	})
 	if err != nil {

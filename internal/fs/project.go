@@ -3,7 +3,7 @@ package fs
 // A project is a tree whose usage is counted apart. Its ID is the inode of its root directory.
 //
 // Invariant: the inode of an entry has the project of its directory, unless it is the root of a project, has
-// schema.StatFieldMaySpanProjects, or the directory is being converted. A directory that is being converted has a
+// names in several (project_names.go), or the directory is being converted. A directory that is being converted has a
 // conversion ID and a schema.ConversionKey, and gets both in the transaction that changes its project.
 
 import (
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -29,9 +30,6 @@ func (a *attempt) setProject(access accessRecord, project uint64) {
 	if access.isDirectory() {
 		changes = append(changes, kvclient.SetField(schema.AccessFieldConversionID, 1+rand.Int64N(math.MaxInt64)))
 		a.addMutations(kvclient.Put(schema.ConversionGroup, schema.ConversionKey(cmp.Or(project, access.project), inode), &wire.Value{}))
-	} else {
-		setFlag := kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldMaySpanProjects, 1))
-		a.addMutations(setFlag.WithGuards(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 2)))
 	}
 	a.addMutations(kvclient.Update(inode, schema.AccessKey(), changes...), kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldProject, int64(project))))
 }
@@ -78,40 +76,69 @@ func (a *attempt) checkProjectChange(inode, oldProject, newProject uint64, isTra
 	return refusal
 }
 
-// moveToProject follows the move of the inode of source to directory. A conversion
-// could miss an entry that moves, also within its directory, so the move converts it.
-func (a *attempt) moveToProject(source locatedEntry, directory accessRecord) error {
-	changesProject := source.directory.project != directory.project
+// moveToProject follows the move of the inode of source to directory, and returns its new entry. A
+// conversion could miss an entry that moves, also within its directory, so the move converts it.
+func (a *attempt) moveToProject(source locatedEntry, directory accessRecord) (Entry, error) {
+	moved, changesProject := source.Entry, source.directory.project != directory.project
 	if !changesProject && source.directory.conversionID == 0 {
-		return nil
+		return moved, nil
 	}
-	access, err := a.getAccess(source.Inode)
+	if source.isDirectory() {
+		access, err := a.getAccess(source.Inode)
+		if err == nil && changesProject {
+			err = a.checkProjectChange(source.Inode, source.directory.project, directory.project, false)
+		}
+		a.inheritProject(access, directory)
+		return moved, err
+	}
+	names, err := a.getFileNames(source.Inode)
 	if err == nil && changesProject {
-		var hasOneLink bool
-		if !source.isDirectory() {
-			hasOneLink, err = a.isStatFieldWithin(source.Inode, schema.StatFieldLinkCount, 1, 1)
-		}
-		if err == nil {
-			err = a.checkProjectChange(source.Inode, source.directory.project, directory.project, hasOneLink)
-		}
+		err = a.checkProjectChange(source.Inode, source.directory.project, directory.project, names.linkCount == 1)
 	}
-	a.inheritProject(access, directory)
-	return err
+	if err == nil {
+		moved.nameGroupID = a.moveName(names, source.nameGroupID, directory.project)
+	}
+	return moved, err
 }
 
-// linkToProject follows the addition of a link in directory to the inode of access.
-func (a *attempt) linkToProject(access, directory accessRecord) error {
+// linkToProject follows the addition of a link in directory to the inode of access, and returns its entry.
+func (a *attempt) linkToProject(access, directory accessRecord) (Entry, error) {
+	link := Entry{Inode: access.inode, Type: access.getType()}
 	if access.project == directory.project {
-		return nil
+		// A file with names in several projects is never counted outside of all.
+		if access.project == 0 {
+			return link, nil
+		}
+		if isInOneProject, err := a.isStatFieldWithin(access.inode, schema.StatFieldMaySpanProjects, 0, 0); err != nil || isInOneProject {
+			return link, err
+		}
 	}
-	a.setProject(access, directory.project)
-	// The project of such a file need not be that of any of its names.
-	if maySpanProjects, err := a.isStatFieldWithin(access.inode, schema.StatFieldMaySpanProjects, 1, 1); err != nil || maySpanProjects {
-		return err
+	names, err := a.getFileNames(access.inode)
+	if err == nil && !slices.Contains(names.listProjects(), directory.project) {
+		err = a.checkProjectChange(access.inode, access.project, directory.project, names.linkCount == 0)
 	}
-	isUnnamed, err := a.isStatFieldWithin(access.inode, schema.StatFieldLinkCount, 0, 0)
-	if err != nil {
-		return err
+	if err == nil {
+		names.linkCount++
+		link.nameGroupID = a.moveName(names, 0, directory.project)
 	}
-	return a.checkProjectChange(access.inode, access.project, directory.project, isUnnamed)
+	return link, err
+}
+
+// unlinkFromProject follows the removal of entry, which is no directory. It usually needs no read.
+func (a *attempt) unlinkFromProject(entry locatedEntry) error {
+	if entry.nameGroupID == 0 && a.fileNames[entry.Inode] == nil {
+		if entry.directory.project == 0 && entry.directory.conversionID == 0 {
+			return nil
+		}
+		if isInOneProject, err := a.isStatFieldWithin(entry.Inode, schema.StatFieldMaySpanProjects, 0, 0); err != nil || isInOneProject {
+			return err
+		}
+	}
+	names, err := a.getFileNames(entry.Inode)
+	if err == nil {
+		names.linkCount--
+		names.leaveGroup(entry.nameGroupID)
+		a.storeFileNames(names, names.access.project)
+	}
+	return err
 }

@@ -46,10 +46,11 @@ func (t *ProjectTable) ConvertDirectory(ctx context.Context, conversionKey []byt
 }
 
 // convertEntries skips each of the listed entries that has changed since, because that change has converted or removed it.
-func (t *ProjectTable) convertEntries(ctx context.Context, directory accessRecord, entries []*wire.Row) error {
-	keys := []storeKey{makeAccessKey(directory.inode)}
-	for _, row := range entries {
-		keys = append(keys, makeStoreKey(row.Group, row.Key), makeAccessKey(decodeEntry("", row.Value).Inode))
+func (t *ProjectTable) convertEntries(ctx context.Context, directory accessRecord, rows []*wire.Row) error {
+	keys, listed := []storeKey{makeAccessKey(directory.inode)}, make([]Entry, len(rows))
+	for index, row := range rows {
+		listed[index] = decodeEntry(schema.ParseName(row.Key), row.Value)
+		keys = append(append(keys, makeStoreKey(row.Group, row.Key)), listFileNameKeys(listed[index].Inode)...)
 	}
 	var isSuperseded bool
 	_, err := t.transactor.runTransaction(ctx, directory.inode, func(a *attempt) error {
@@ -61,20 +62,54 @@ func (t *ProjectTable) convertEntries(ctx context.Context, directory accessRecor
 		if isSuperseded = current.GetField(schema.AccessFieldConversionID) != directory.conversionID; isSuperseded {
 			return err
 		}
-		for pair := range slices.Chunk(keys[1:], 2) {
-			inode, value := pair[1].group, a.values[pair[1]].value
-			if access := decodeAccess(inode, value); value != nil && access.needsProjectOf(directory) && decodeEntry("", a.values[pair[0]].value).Inode == inode {
-				_, entryErr := a.getValue(pair[0])
-				_, accessErr := a.getValue(pair[1])
-				err = errors.Join(err, entryErr, accessErr)
-				a.setProject(access, directory.project)
-			}
+		for _, entry := range listed {
+			err = errors.Join(err, a.convertEntry(directory, entry))
 		}
 		return err
 	})
 	if err == nil && isSuperseded {
 		return errConversionSuperseded
 	}
+	return err
+}
+
+// convertEntry requires that the key of listed, and the listFileNameKeys of its inode, are loaded.
+func (a *attempt) convertEntry(directory accessRecord, listed Entry) error {
+	inode, entryKey := listed.Inode, makeEntryKey(directory.inode, listed.Name)
+	entry, value := decodeEntry(listed.Name, a.values[entryKey].value), a.values[makeAccessKey(inode)].value
+	access := decodeAccess(inode, value)
+	if value == nil || entry.Inode != inode || access.isProjectRoot() ||
+		decodeFileNames(access, a.values[makeNameCountsKey(inode)].value).getProject(entry.nameGroupID) == directory.project {
+		return nil
+	}
+	if _, err := a.getValue(entryKey); err != nil {
+		return err
+	}
+	if access.isDirectory() {
+		_, err := a.getAccess(inode)
+		a.setProject(access, directory.project)
+		return err
+	}
+	names, err := a.getFileNames(inode)
+	if err != nil {
+		return err
+	}
+	if groupID := a.moveName(names, entry.nameGroupID, directory.project); groupID != entry.nameGroupID {
+		entry.nameGroupID = groupID
+		a.addMutations(kvclient.Put(directory.inode, schema.EntryKey(entry.Name), entry.encode()))
+	}
+	return nil
+}
+
+// ResetNameCounts makes all names of the file inode count for its project. RestartConversion then corrects those in other projects.
+func (t *ProjectTable) ResetNameCounts(ctx context.Context, inode uint64) error {
+	_, err := t.transactor.runTransaction(ctx, inode, func(a *attempt) error {
+		value, err := a.getValue(makeAccessKey(inode))
+		if value != nil {
+			a.addMutations(kvclient.Delete(inode, schema.NameCountsKey()), buildSpanFlagUpdate(inode, 0))
+		}
+		return err
+	})
 	return err
 }
 

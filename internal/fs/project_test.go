@@ -306,7 +306,7 @@ func TestFsckFindsAndRepairsWrongAccounting(t *testing.T) {
 				require.Equal(t, testCase.expectedKind, problems[0].Kind)
 
 				runConcurrently(2, func(int) { assert.NoError(t, fsck.Repair(t.Context(), cluster.kv, func(string) {})) })
-				cluster.WaitUntil("the conversions have ended", func() bool { return len(cluster.listKeys(schema.ConversionGroup)) == 0 })
+				cluster.waitForConversions()
 				require.Empty(t, cluster.listProblems())
 				require.Equal(t, wire.UsageTable{{}: makeUsage(0, 1), {Project: project}: makeUsage(10, 2)}, cluster.readUsage())
 				require.Equal(t, []string{"/project"}, cluster.listProjectPaths())

@@ -183,7 +183,8 @@ func (a *attempt) moveEntry(credentials Credentials, source, destination located
 		access.parent = destination.directory.inode
 		a.putAccess(access)
 	}
-	a.setEntry(destination, source.Entry)
+	moved, err := a.moveToProject(source, destination.directory)
+	a.setEntry(destination, moved)
 	a.addMutations(buildStatUpdate(source.Inode))
-	return a.moveToProject(source, destination.directory)
+	return err
 }

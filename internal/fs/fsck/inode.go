@@ -37,6 +37,8 @@ type inodeRecord struct {
 	// project is 0 in a named snapshot.
 	project                       uint64
 	isConverting, maySpanProjects bool
+	// hasNameInProject reports an entry in a directory that has project, or is being converted.
+	hasNameInProject bool
 }
 
 func (r *inodeRecord) isDirectory() bool { return r.fileType == syscall.S_IFDIR }

@@ -128,6 +128,7 @@ func (r *inodeRecord) getExpectedLinkCount() int32 {
 
 func (c *checker) checkLinkCounts() {
 	for record := range c.listInodes() {
+		c.checkFileProject(record)
 		nameCount := record.nameCount
 		if record.number == schema.RootInode {
 			nameCount++

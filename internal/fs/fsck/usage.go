@@ -20,8 +20,9 @@ type accounting struct {
 	// hasQuota and awaitsConversion hold the directories with a schema.QuotaKey and a schema.ConversionKey.
 	hasQuota, awaitsConversion map[uint64]bool
 
-	// checker.inodeMutex guards the next four fields, which hold the damage.
+	// checker.inodeMutex guards the next fields, which hold the damage.
 	miscountedInodes       []uint64
+	misplacedFiles         []uint64
 	projectsWithoutQuota   []uint64
 	quotasWithoutProject   []uint64
 	unconvertedDirectories map[uint64]bool
@@ -82,10 +83,22 @@ func (c *checker) checkAccount(group groupSummary, record *inodeRecord) {
 
 // checkEntryProject requires c.inodeMutex.
 func (c *checker) checkEntryProject(directory, target *inodeRecord) {
-	mayDiffer := directory.isConverting || target.maySpanProjects || target.project == target.number
+	target.hasNameInProject = target.hasNameInProject || directory.isConverting || target.project == directory.project
+	mayDiffer := directory.isConverting || target.spansProjects() || target.project == target.number
 	if target.project != directory.project && !mayDiffer {
 		c.reportProblem(KindWrongProject, target.number, "it has project %#x, but its directory has project %#x", target.project, directory.project)
 		c.accounting.unconvertedDirectories[directory.number] = true
+	}
+}
+
+// spansProjects reports whether the file may have names outside its project. A file with a name in any project must count for one.
+func (r *inodeRecord) spansProjects() bool { return r.maySpanProjects && r.project != 0 }
+
+// checkFileProject follows checkEntryProject of all entries.
+func (c *checker) checkFileProject(record *inodeRecord) {
+	if record.spansProjects() && record.nameCount > 0 && !record.hasNameInProject {
+		c.reportProblem(KindWrongProject, record.number, "it has project %#x, which has none of its %d names", record.project, record.nameCount)
+		c.accounting.misplacedFiles = append(c.accounting.misplacedFiles, record.number)
 	}
 }
 
@@ -106,6 +119,12 @@ func (r *repairer) repairAccounting(ctx context.Context) error {
 	if count := len(a.miscountedInodes); count > 0 {
 		slices.Sort(a.miscountedInodes)
 		if err := r.recordRepair(fmt.Sprintf("corrected the accounts of %d inodes", count), projects.CountInodes(ctx, a.miscountedInodes)); err != nil {
+			return err
+		}
+	}
+	// The next pass finds the directories of these files unconverted.
+	for _, inode := range a.misplacedFiles {
+		if err := r.recordRepair(fmt.Sprintf("started to count the names of inode %#x again", inode), projects.ResetNameCounts(ctx, inode)); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,7 @@
 //	                 d name               directory entry: inode and type
 //	                 g ... *              garbage records of chunks
 //	                 l                    table of file locks
+//	                 n                    the number of names in each project, if there are several
 //	                 o *                  orphan record: a link was removed, or none was made yet
 //	                 p session            pin: the session has the inode open
 //	                 s *                  stat: size, link count, times; header of the extent map

@@ -70,7 +70,8 @@ const (
 	// each pair. The former is the user ID plus 1, or 0 in an inode of disk formats 1 to 3 that is not counted yet.
 	StatFieldOwner
 	StatFieldProject
-	// StatFieldMaySpanProjects is 1 in a file that had several links when its project changed.
+	// StatFieldMaySpanProjects is 1 in a file with a NameCountsKey. Earlier releases set it, without
+	// that key, in a file that had several links when its project changed.
 	StatFieldMaySpanProjects
 	// StatFieldIsImmutable repeats AccessFieldIsImmutable.
 	StatFieldIsImmutable
@@ -81,6 +82,8 @@ const (
 	EntryFieldInode = iota
 	// EntryFieldType equals the AccessFieldType of the inode, which never changes.
 	EntryFieldType
+	// EntryFieldNameGroupID selects the element of the inode's NameCountsKey that counts the entry. Most entries omit it.
+	EntryFieldNameGroupID
 )
 
 // The fields of an orphan record.
@@ -116,6 +119,10 @@ func EntryKey(name string) []byte { return append(EntryPrefix(), name...) }
 
 // LockTableKey returns the key of an inode's file locks.
 func LockTableKey() []byte { return []byte{'l'} }
+
+// NameCountsKey returns the key that counts the names of a file by project, while they are in several.
+// Its fields are the project of the names without a group, and then the ID, project and count of each group.
+func NameCountsKey() []byte { return []byte{'n'} }
 
 // OrphanKey returns the key that asks maintenance to reclaim an inode if it has no link and no pin.
 func OrphanKey() []byte { return []byte{'o'} }
