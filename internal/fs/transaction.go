@@ -63,19 +63,22 @@ func (file *File) Begin(ctx context.Context, credentials Credentials) (*Transact
 		}
 		file.isRetained.Store(true)
 	}
-	return file.newTransaction(credentials), nil
+	return file.newTransaction(credentials)
 }
 
 // getRetention returns the time for which the unnamed file of a transaction is kept without a session.
 func (f *FileSystem) getRetention() time.Duration { return f.GetStoreTimeout() + sessionRenewalMargin }
 
-func (file *File) newTransaction(credentials Credentials) *Transaction {
+func (file *File) newTransaction(credentials Credentials) (*Transaction, error) {
 	transaction := &Transaction{
 		file: file, credentials: credentials, clearsPrivilegeBits: credentials.clearsPrivilegeBits(),
 		content: file.fileSystem.content.Begin(file.GetInode()),
 	}
 	transaction.content.SetCommitCheck(file.admitCommit)
-	return transaction
+	if err := transaction.content.ChargeUser(credentials.UserID); err != nil {
+		return nil, err
+	}
+	return transaction, nil
 }
 
 // BeginWrite starts a transaction on the file at path. If there is none, a file
@@ -101,9 +104,12 @@ func (f *FileSystem) BeginWrite(ctx context.Context, credentials Credentials, pa
 	if err != nil {
 		return nil, err
 	}
-	transaction := file.newTransaction(credentials)
-	transaction.ownsFile, transaction.destination = true, target
 	file.isRetained.Store(target != nil)
+	transaction, err := file.newTransaction(credentials)
+	if err != nil {
+		return nil, errors.Join(err, file.Close(ctx))
+	}
+	transaction.ownsFile, transaction.destination = true, target
 	return transaction, nil
 }
 

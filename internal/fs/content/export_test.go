@@ -6,6 +6,7 @@ import "github.com/nereidfs/nereid/internal/net/wire"
 const (
 	MaxInlineLength             = maxInlineLength
 	BacklogBytes                = backlogBytes
+	MaxUserBufferBytes          = maxUserBufferBytes
 	MaxTransactionIntervalCount = maxTransactionIntervalCount
 )
 
@@ -14,3 +15,6 @@ func (t *Transaction) BuildMutations() []*wire.Operation { return t.buildChange(
 
 // SetMaxIntervalCount replaces maxTransactionIntervalCount.
 func (t *Transaction) SetMaxIntervalCount(count int) { t.maxIntervalCount = count }
+
+// GetBufferBytes returns the capacity of the buffer for the latest bytes.
+func (t *Transaction) GetBufferBytes() int { return cap(t.pending) }

@@ -77,21 +77,22 @@ type Config struct {
 
 // Store reads and writes the bytes of files. It is safe for concurrent use.
 type Store struct {
-	kv               *kvclient.Client
-	chunks           *chunkclient.Client
-	stagingBudget    *budget
-	inlineBudget     *budget
-	fetchBudget      *budget
-	checkpointBudget *budget
-	cache            *cache
-	diskCache        *diskcache.Cache
-	neighborFetches  *semaphore.Weighted
-	fetchedBytes     atomic.Int64
-	appends          appendBatcher
-	requiresCode     bool
-	placer           *stripePlacer
-	counters         stagingCounters
-	space            spaceCheck
+	kv                *kvclient.Client
+	chunks            *chunkclient.Client
+	stagingBudget     *budget
+	inlineBudget      *budget
+	fetchBudget       *budget
+	checkpointBudget  *budget
+	cache             *cache
+	diskCache         *diskcache.Cache
+	neighborFetches   *semaphore.Weighted
+	fetchedBytes      atomic.Int64
+	appends           appendBatcher
+	requiresCode      bool
+	placer            *stripePlacer
+	counters          stagingCounters
+	space             spaceCheck
+	transactionMemory memoryAccounts
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -119,6 +120,7 @@ func New(config Config) *Store {
 		cache:            newCache(cmp.Or(config.CacheBytes, defaultCacheBytes), config.MaxReadCacheBytes),
 		diskCache:        config.DiskCache,
 	}
+	store.transactionMemory.byUser = map[uint32]transactionMemory{}
 	store.tasks, store.lifetime = concurrent.NewGroup()
 	return store
 }

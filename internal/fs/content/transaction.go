@@ -45,6 +45,9 @@ type Transaction struct {
 	run Span
 	// effect is set by Commit.
 	effect Effect
+	// memory is what the transaction has in the account of userID. It is zero without ChargeUser, and after the end.
+	memory transactionMemory
+	userID uint32
 	// checkCommit is nil unless SetCommitCheck has set it.
 	checkCommit func(context.Context, Effect) error
 }
@@ -96,6 +99,8 @@ func (t *Transaction) end(failure error) {
 	if t.stage != nil {
 		t.stage.end()
 	}
+	// A failed transaction can stay open, and keeps nothing.
+	t.stage, _ = nil, t.changeMemory(transactionMemory{})
 }
 
 // WriteAt adds a write, which may overlap earlier ones. It does not retain data.
@@ -152,16 +157,32 @@ func (t *Transaction) addBytes(ctx context.Context, data []byte, offset int64) e
 			t.pendingOffset = offset
 		}
 		length := min(int64(len(data)), GetNextBoundary(offset, alignment)-offset)
+		var err error
 		if length < alignment {
-			t.pending = append(t.pending, data[:length]...)
+			err = t.bufferBytes(ctx, data[:length], offset, alignment)
 		} else {
 			length = int64(len(data) - len(data)%int(alignment))
-			if err := t.stageBytes(ctx, data[:length], offset); err != nil {
-				return err
-			}
+			err = t.stageBytes(ctx, data[:length], offset)
+		}
+		if err != nil {
+			return err
 		}
 		data, offset = data[length:], offset+length
 	}
+	return nil
+}
+
+// bufferBytes takes the bytes that follow t.pending. Without memory for them, it stages the former, or both.
+func (t *Transaction) bufferBytes(ctx context.Context, data []byte, offset, alignment int64) error {
+	if !t.growPending(len(data), int(alignment)) {
+		if err := t.stagePending(ctx); err != nil {
+			return err
+		}
+		if t.pendingOffset = offset; len(data) > cap(t.pending) {
+			return t.stageBytes(ctx, data, offset)
+		}
+	}
+	t.pending = append(t.pending, data...)
 	return nil
 }
 
@@ -352,7 +373,7 @@ func (t *Transaction) addIntervalCount(increase int) error {
 	if t.intervalCount > t.maxIntervalCount {
 		return fmt.Errorf("transaction has more than %d discontiguous intervals: %w", t.maxIntervalCount, ErrTooLarge)
 	}
-	return nil
+	return t.chargeIntervals()
 }
 
 // dropOverwrittenIntervals abandons each interval that later writes cover. It consists of whole intents,
