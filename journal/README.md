@@ -445,9 +445,9 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u30-space-does-not-return](bugs/u30-space-does-not-return.md) | U30: the space of deleted files does not return |  |
 | [u31-failed-starts-grow-log](bugs/u31-failed-starts-grow-log.md) | U31: each failed start added 16 MiB of log |  |
 | [u32-retire-ca-cuts-off-mount](bugs/u32-retire-ca-cuts-off-mount.md) | U32: `retire-ca` cuts off a running mount |  |
-| [u33-transactions-exceed-quota](bugs/u33-transactions-exceed-quota.md) | U33: transactions exceed a byte quota |  |
+| [u33-transactions-exceed-quota](bugs/u33-transactions-exceed-quota.md) | U33: transactions exceeded a byte quota |  |
 | [u34-link-leaves-project](bugs/u34-link-leaves-project.md) | U34: `link` moves a file out of its project |  |
-| [u35-quota-in-partial-outage](bugs/u35-quota-in-partial-outage.md) | U35: no quota is updated while a metadata range is unavailable |  |
+| [u35-quota-in-partial-outage](bugs/u35-quota-in-partial-outage.md) | U35: no quota was updated while a metadata range was unavailable |  |
 | [u36-conversion-charges-other-project](bugs/u36-conversion-charges-other-project.md) | U36: renames during a conversion may charge another project |  |
 | [u37-reservation-queue](bugs/u37-reservation-queue.md) | U37: a reservation queue that advances times out |  |
 | [u38-listings-exhaust-holds](bugs/u38-listings-exhaust-holds.md) | U38: open listings exhaust the holds of a range |  |

@@ -414,3 +414,5 @@ Two tests changed with the behavior that they assert. `TestUpdateReplacesAnOlder
 **The soak's memory check omits the read cache.** It assumed that every cache fills in the first third of a run, but the read cache must now follow the machine's memory. Seed 4101 failed only that check: a mount grew from 2.3 to 4.3 GiB in 15 minutes. The limits and the workload are unchanged, and now apply to the resident memory less `nereid_read_cache_bytes`. The tests of `bytecache` check the cache's own limit.
 
 `TestFileOfAnotherConnectionBecomesBackingFile` raced with the reply to INIT, and failed 10 of 500 runs. It now opens a file first. Its assertions are unchanged. Not reviewed.
+
+`quota_limit_bypassed.py` expected a second commit of 8 MiB to succeed with 8 of 10 MiB used, and only the third to fail. It now requires `EDQUOT` from both. Not reviewed.

@@ -20,18 +20,12 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
-	"deleted_small_files_keep_space":        "U30",
-	"quota_limit_bypassed":                  "U33",
-	"quota_limit_bypassed TRIGGER=append":   "U33",
-	"quota_limit_bypassed TRIGGER=truncate": "U33",
-	"quota_limit_bypassed TRIGGER=link":     "U34",
-	"quota_unenforced_in_partial_outage":    "U35",
-	"transactions_exhaust_mount_memory":     "U39",
-	"closed_file_refuses_flock":             "U50",
-	"copy_after_outage_fails":               "T223",
-	"deadlock_across_two_mounts":            "T235",
-	"revoked_mount_reads_snapshot":          "T239",
-	"clone_credential_writes_original":      "T242",
+	"deleted_small_files_keep_space":   "U30",
+	"closed_file_refuses_flock":        "U50",
+	"copy_after_outage_fails":          "T223",
+	"deadlock_across_two_mounts":       "T235",
+	"revoked_mount_reads_snapshot":     "T239",
+	"clone_credential_writes_original": "T242",
 }
 
 // intermittentBugIDs has the scripts of the same kind whose bug does not show in every run.
@@ -56,6 +50,12 @@ var intermittentBugIDs = map[string]string{
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
 var fixedBugIDs = map[string]string{
+	"quota_limit_bypassed":                            "U33",
+	"quota_limit_bypassed TRIGGER=append":             "U33",
+	"quota_limit_bypassed TRIGGER=truncate":           "U33",
+	"quota_limit_bypassed TRIGGER=link":               "U34",
+	"quota_unenforced_in_partial_outage":              "U35",
+	"transactions_exhaust_mount_memory":               "U39",
 	"truncation_zeroes_splice":                        "K14",
 	"outage_shortens_mapped_file":                     "T82",
 	"own_open_breaks_lease":                           "T91",
