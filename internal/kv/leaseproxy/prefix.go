@@ -4,6 +4,7 @@ package leaseproxy
 // would end before its next use. The proxy therefore also leases their prefix, and keeps the entries while that lease has no gap.
 
 import (
+	"maps"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/readlease"
@@ -18,8 +19,6 @@ type prefixState struct {
 
 	// gapCount counts the fetches that have ended after the previous lease, and the removal of the entry.
 	gapCount int
-	// dependentExpiries holds, for a prefix, the end of each key's last grant that has outlasted the proxy's lease on that key.
-	dependentExpiries map[readlease.Key]time.Duration
 }
 
 func getPrefixKey(key readlease.Key) readlease.Key {
@@ -34,12 +33,24 @@ func (e *entry) getCoveredDuration(now time.Duration) time.Duration {
 	return e.prefix.getOwnDuration(now)
 }
 
-// recordDependentGrant makes a recall of the prefix of e also recall key until expiry.
-func (e *entry) recordDependentGrant(key readlease.Key, expiry time.Duration) {
-	if e.prefix.dependentExpiries == nil {
-		e.prefix.dependentExpiries = map[readlease.Key]time.Duration{}
+// dependentTable holds, for each prefix, the end of each key's last grant that has outlasted the proxy's lease on that key.
+// Only that end removes a key, because the recalls of two leaders can overlap, and each must wait for the grant.
+type dependentTable map[readlease.Key]map[readlease.Key]time.Duration
+
+// recordGrant makes each recall of the prefix of key also recall key until expiry.
+func (t dependentTable) recordGrant(key readlease.Key, expiry time.Duration) {
+	prefixKey := getPrefixKey(key)
+	if t[prefixKey] == nil {
+		t[prefixKey] = map[readlease.Key]time.Duration{}
 	}
-	e.prefix.dependentExpiries[key] = max(expiry, e.prefix.dependentExpiries[key])
+	t[prefixKey][key] = max(expiry, t[prefixKey][key])
+}
+
+func (t dependentTable) dropExpiredGrants(now time.Duration) {
+	maps.DeleteFunc(t, func(_ readlease.Key, expiries map[readlease.Key]time.Duration) bool {
+		maps.DeleteFunc(expiries, func(_ readlease.Key, expiry time.Duration) bool { return expiry <= now })
+		return len(expiries) == 0
+	})
 }
 
 // linkPrefixes takes the entries that one fetch has filled.

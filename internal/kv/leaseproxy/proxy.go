@@ -36,6 +36,7 @@ type Proxy struct {
 
 	mutex         sync.Mutex
 	entries       map[readlease.Key]*entry
+	dependents    dependentTable
 	ranges        map[rangeBounds]*rangeQueue
 	subscriptions map[readlease.Key]*sharedSubscription
 }
@@ -68,7 +69,7 @@ func (e *entry) isIdle(now time.Duration) bool { return e == nil || now-e.useTim
 // New returns a proxy that enters its grants in table, whose times are the times of source. It uses the connections of router.
 func New(source clock.Clock, table *readlease.Table, router *kvclient.Client) *Proxy {
 	p := &Proxy{
-		clock: source, table: table,
+		clock: source, table: table, dependents: dependentTable{},
 		entries: map[readlease.Key]*entry{}, ranges: map[rangeBounds]*rangeQueue{}, subscriptions: map[readlease.Key]*sharedSubscription{},
 	}
 	p.upstream = kvclient.NewUpstream(router, p.forwardRecall)
@@ -88,9 +89,8 @@ func (p *Proxy) forwardRecall(ctx context.Context, reads []*wire.Read) error {
 	p.mutex.Lock()
 	for _, read := range reads {
 		key := getKey(read)
-		keys = append(keys, key)
-		if e := p.entries[key]; e != nil {
-			keys = slices.AppendSeq(keys, maps.Keys(e.dependentExpiries))
+		keys = slices.AppendSeq(append(keys, key), maps.Keys(p.dependents[key]))
+		if p.entries[key] != nil {
 			p.removeEntry(key)
 		}
 	}
@@ -111,9 +111,9 @@ func (p *Proxy) DropIdle() {
 	defer p.mutex.Unlock()
 	now := p.clock.ReadMonotonic()
 	p.closeIdleSubscriptions(now)
+	p.dependents.dropExpiredGrants(now)
 	for key, e := range p.entries {
-		maps.DeleteFunc(e.dependentExpiries, func(_ readlease.Key, expiry time.Duration) bool { return expiry <= now })
-		isKept := len(e.dependentExpiries) > 0 || e.getCoveredDuration(now) > 0 && len(p.entries) < maxEntryCount*3/4
+		isKept := len(p.dependents[key]) > 0 || e.getCoveredDuration(now) > 0 && len(p.entries) < maxEntryCount*3/4
 		if e.isIdle(now) && !isKept {
 			p.removeEntry(key)
 		}

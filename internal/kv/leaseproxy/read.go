@@ -140,7 +140,7 @@ func (p *Proxy) grantLeases(clientID uint64, group *groupRead, minDuration time.
 		if duration := e.getRemainingDuration(now); p.table.Grant(clientID, key, now+duration) {
 			group.results[index].LeaseNanoseconds = int64(duration)
 			if e.getCoveredDuration(now) > e.getOwnDuration(now) {
-				e.recordDependentGrant(key, now+duration)
+				p.dependents.recordGrant(key, now+duration)
 			}
 		}
 	}
