@@ -116,7 +116,8 @@ func (e *election) recordVote(term, candidateID uint64) {
 func (e *election) postponeCampaign(candidateID uint64) {
 	r := e.replica
 	delay := max(e.getMajorityDelay(), r.host.getMemberDelay(findMember(r.GetDescriptor(), candidateID)))
-	e.candidateID, e.earliestTime = candidateID, r.host.readClock()+e.backoff.getTimeout(delay)
+	timeout := e.backoff.getTimeout(delay) + e.backoff.getSyncAllowance(r.host.getMajoritySyncLatency(r.GetDescriptor()))
+	e.candidateID, e.earliestTime = candidateID, r.host.readClock()+timeout
 	e.scheduledTime = max(e.scheduledTime, e.earliestTime+e.computeCampaignDelay())
 }
 

@@ -16,6 +16,9 @@ var (
 	stableLeadershipDuration = detector.Timeout{Base: 3 * time.Second, RoundTripCount: 6}
 )
 
+// electionSyncCount allows one step of an election to wait for a sync in progress and for its own, with a margin.
+const electionSyncCount = 3
+
 // electionBackoff doubles the election timeout with each term that produces no stable leader.
 //
 // An election also waits for syncs and for the replicas' mailboxes, which no ping measures. If those take
@@ -60,4 +63,13 @@ func (b *electionBackoff) getTimeout(delay time.Duration) time.Duration {
 	timeout := electionTimeout
 	timeout.Base = campaignDelays.GetDelay(b.termCount - 1)
 	return timeout.Scale(delay)
+}
+
+// getSyncAllowance returns the addition to the timeout for voters whose syncs take syncLatency. The first term
+// gets none, because syncLatency can be that of a stall that has ended, and must then not delay a failover.
+func (b *electionBackoff) getSyncAllowance(syncLatency time.Duration) time.Duration {
+	if b.termCount <= 1 {
+		return 0
+	}
+	return electionSyncCount * syncLatency
 }

@@ -68,3 +68,25 @@ func TestRangeWithASlowMajorityKeepsItsLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestRangesWithSlowSyncsElectLeaders(t *testing.T) {
+	for _, syncDuration := range []time.Duration{2 * time.Second, 4500 * time.Millisecond} {
+		t.Run(fmt.Sprint(syncDuration), func(t *testing.T) {
+			const rangeCount = 9
+			runCluster(t, clusterOptions{rangeCount: rangeCount}, func(t *testing.T, c *testCluster) {
+				c.crashNode(0)
+				for _, node := range c.nodes[1:] {
+					node.syncDuration.Store(int64(syncDuration))
+					defer node.syncDuration.Store(0)
+				}
+				startTime := time.Now()
+				for group := uint64(0); group < rangeCount*groupsPerRange; group += groupsPerRange {
+					for !c.findReplica(1, group).IsLeader() && !c.findReplica(2, group).IsLeader() {
+						require.Less(t, time.Since(startTime), 8*syncDuration, "the range of group %d has no leader", group)
+						time.Sleep(100 * time.Millisecond)
+					}
+				}
+			})
+		})
+	}
+}

@@ -56,6 +56,8 @@ type testNode struct {
 	requiresAllPeers bool
 	// stallEnd, if set, blocks each sync until it is closed.
 	stallEnd atomic.Pointer[chan struct{}]
+	// syncDuration delays each sync.
+	syncDuration atomic.Int64
 	// process is nil while the node is down.
 	process atomic.Pointer[testProcess]
 }
@@ -176,9 +178,13 @@ func (c *testCluster) startNode(index int, descriptors ...*wire.RangeDescriptor)
 	server, err := rpc.NewServer(rpc.ServerConfig{Network: process.endpoint, Address: node.name})
 	require.NoError(c.t, err)
 	disk := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if stallEnd := node.stallEnd.Load(); stallEnd != nil && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+		if operation.Kind != errorfs.OpFileSync && operation.Kind != errorfs.OpFileSyncData {
+			return nil
+		}
+		if stallEnd := node.stallEnd.Load(); stallEnd != nil {
 			<-*stallEnd
 		}
+		time.Sleep(time.Duration(node.syncDuration.Load()))
 		return nil
 	}))
 	process.Host = startProcess(c.t, engine.Config{FS: disk, Directory: "/engine", CacheBytes: engine.MinCacheBytes}, Config{

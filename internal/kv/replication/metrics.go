@@ -32,7 +32,7 @@ func (h *Host) listPeerMeasurements() (clockOffsets, syncLatencies []time.Durati
 	for _, p := range h.listPeers() {
 		p.mutex.Lock()
 		if p.link.GetState().IsLive() {
-			clockOffsets, syncLatencies = append(clockOffsets, p.clockOffset), append(syncLatencies, p.syncLatency)
+			clockOffsets, syncLatencies = append(clockOffsets, p.clockOffset), append(syncLatencies, time.Duration(p.syncLatency.Load()))
 		}
 		p.mutex.Unlock()
 	}

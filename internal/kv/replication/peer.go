@@ -27,8 +27,8 @@ type peer struct {
 	avoidsLeadership     atomic.Bool
 	// delay is a copy of rpc.Client.GetDelay at the last tick.
 	delay atomic.Int64
-	// roundTrip is the field of that name in the last heartbeat.
-	roundTrip atomic.Int64
+	// roundTrip and syncLatency are the fields of those names in the last heartbeat.
+	roundTrip, syncLatency atomic.Int64
 	// heartbeatRoundTrip is the age of the last heartbeat's echo at its arrival, less the time for which the peer may have held it.
 	heartbeatRoundTrip atomic.Int64
 	// backlogEndTime is in the future while appends to the peer are overdue.
@@ -49,7 +49,6 @@ type peer struct {
 	requestExpiry     time.Duration
 	nextHeartbeatTime time.Duration
 	clockOffset       time.Duration
-	syncLatency       time.Duration
 	wallClock         liveness.Observation
 }
 
@@ -201,6 +200,17 @@ func (h *Host) getMajorityDelay(descriptor *wire.RangeDescriptor) time.Duration 
 	})
 }
 
+// getMajoritySyncLatency returns the recent latency within which a live majority of the range syncs its logs.
+func (h *Host) getMajoritySyncLatency(descriptor *wire.RangeDescriptor) time.Duration {
+	ownLatency := h.syncMonitor.GetLatency(h.readClock())
+	return descriptor.ComputeMajorityDelay(func(member *wire.ReplicaDescriptor) (time.Duration, bool) {
+		if member.NodeId == h.config.NodeID {
+			return ownLatency, true
+		}
+		return time.Duration(h.getPeer(member.NodeId).syncLatency.Load()), h.isMemberLive(member)
+	})
+}
+
 // GetTransferDelay returns the delay of the nodes that a transfer of the range's leadership to targetNodeID waits for.
 func (h *Host) GetTransferDelay(descriptor *wire.RangeDescriptor, targetNodeID uint64) time.Duration {
 	return max(h.getMemberDelay(descriptor.FindReplica(targetNodeID)), h.getMajorityDelay(descriptor))
@@ -286,7 +296,7 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	if isRecent || !p.wallClock.IsKnown {
 		p.wallClock.RecordOrigin(h.config.WallClock.GetOrigin(heartbeat.WallTime), minSendTime, now)
 	}
-	p.syncLatency = time.Duration(heartbeat.SyncLatency)
+	p.syncLatency.Store(heartbeat.SyncLatency)
 	p.roundTrip.Store(heartbeat.RoundTrip)
 	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership
 	if heartbeat.RequestsHeartbeats {
