@@ -39,11 +39,13 @@ func (c *Client) withTransferTimeout(ctx context.Context, timeout time.Duration)
 }
 
 // withReadTimeout is withTransferTimeout for a read, whose timeout also restarts while its first requests advance in a queue or receive bytes.
-func (c *Client) withReadTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+// Like that of any call, it is extended for the delay of the range of group.
+func (c *Client) withReadTimeout(ctx context.Context, group uint64) (context.Context, context.CancelFunc) {
 	startTime := time.Now()
 	ctx, progress := rpc.WithProgress(ctx)
 	getDeadline := func() time.Time {
-		return getLaterTime(c.progress.GetLastEarlierEndTime(startTime), progress.GetLastTime()).Add(c.kv.GetTimeout())
+		progressTime := getLaterTime(c.progress.GetLastEarlierEndTime(startTime), progress.GetLastTime())
+		return getLaterTime(progressTime, c.kv.GetExtendedStartTime(group, startTime)).Add(c.kv.GetTimeout())
 	}
 	return clock.WithSlidingTimeout(context.WithValue(ctx, readDeadlineKey{}, getDeadline), c.kv.GetTimeout(), getDeadline)
 }

@@ -21,7 +21,7 @@ const readProbeDelay = 700 * time.Millisecond
 // ReadBytes returns [offset, offset+length) of the byte stream under prefix,
 // from any replica, or from the fragments in the coded space. The caller releases the buffer.
 func (c *Client) ReadBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
-	ctx, cancel := c.withReadTimeout(ctx)
+	ctx, cancel := c.withReadTimeout(ctx, group)
 	defer cancel()
 	defer time.AfterFunc(readProbeDelay, func() { c.probeMembers(group) }).Stop()
 	read, startTime := c.readReplicatedBytes, time.Now()

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -70,7 +71,7 @@ func (c *Client) VisitRanges(
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(concurrency)
 	for nextGroup, isLast := firstGroup, false; !isLast; {
-		routeContext, cancel := context.WithTimeout(ctx, c.timeout)
+		routeContext, cancel := clock.WithCallTimeout(ctx, c.timeout)
 		route, err := c.findRoute(routeContext, nextGroup)
 		if cancel(); err != nil || ctx.Err() != nil {
 			err = cmp.Or(err, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err()))
@@ -108,6 +109,7 @@ func (c *Client) fetchRoutes(ctx context.Context, group uint64, routeLimit uint3
 		}
 		return nil, err
 	})
+	defer clock.BeginQueueWait(ctx, c.rpc.GetHandshakeProgressTime)()
 	select {
 	case finished := <-result:
 		return finished.Err
@@ -146,7 +148,7 @@ func (c *Client) findRoute(ctx context.Context, group uint64) (*wire.Route, erro
 
 // FindRecoveryNumber returns the recovery number of the known route of group.
 func (c *Client) FindRecoveryNumber(ctx context.Context, group uint64) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := clock.WithCallTimeout(ctx, c.timeout)
 	defer cancel()
 	route, err := c.findRoute(ctx, group)
 	return route.GetRange().GetRecoveryNumber(), err
@@ -162,7 +164,7 @@ func (c *Client) getAddress(nodeID uint64) (string, bool) {
 
 // callPreferredNode retries a request that every node can answer.
 func (c *Client) callPreferredNode(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := clock.WithCallTimeout(ctx, c.timeout)
 	defer cancel()
 	for retry := (retryState{}); ; {
 		if err := retry.wait(ctx); err != nil {

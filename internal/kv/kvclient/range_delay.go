@@ -38,14 +38,20 @@ func (c *Client) reachesMember(member *wire.ReplicaDescriptor) bool {
 // The extension counts from the start of the call, not of the request. A range without a majority gives none.
 func (c *Client) scaleCallTimeouts(ctx context.Context, group uint64) (endRequest func()) {
 	ctx, progress := clock.WithCallProgress(ctx)
-	return clock.BeginQueueWait(ctx, func() time.Time {
-		elapsed := time.Since(progress.GetStartTime())
-		if elapsed < clock.SlowTransferDuration || !c.ReachesMajority(group) {
-			return time.Time{}
-		}
-		if extension := timeoutExtension.Scale(c.GetRangeDelay(group)); extension > 0 {
-			return progress.GetStartTime().Add(min(elapsed, extension))
-		}
+	return clock.BeginQueueWait(ctx, func() time.Time { return c.GetExtendedStartTime(group, progress.GetStartTime()) })
+}
+
+// GetExtendedStartTime returns the time from which the timeouts of a call to the range of group count, if that call began at startTime
+// and has made no progress of its own. It returns the zero time if they have no extension. Any wait for a handshake
+// extends them, because the call can depend on a route, a prober or a probe of a failed node, and so on any connection.
+func (c *Client) GetExtendedStartTime(group uint64, startTime time.Time) time.Time {
+	elapsed := time.Since(startTime)
+	if elapsed < clock.SlowTransferDuration {
 		return time.Time{}
-	})
+	}
+	handshakeTime := c.rpc.GetHandshakeProgressTime()
+	if extension := timeoutExtension.Scale(c.GetRangeDelay(group)); extension > 0 && c.ReachesMajority(group) {
+		return clock.SelectLaterTime(handshakeTime, startTime.Add(min(elapsed, extension)))
+	}
+	return handshakeTime
 }

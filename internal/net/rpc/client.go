@@ -43,8 +43,9 @@ type Client struct {
 	// permanentFailure is set once a server has answered with ErrRevoked or ErrStateLost. Every later call fails with it.
 	permanentFailure atomic.Pointer[error]
 
-	counters clientCounters
-	progress Progress
+	counters       clientCounters
+	progress       Progress
+	handshakeWaits handshakeWaits
 	// fastResponseTime is nil until the first fast response.
 	fastResponseTime atomic.Pointer[time.Time]
 	lastCallID       atomic.Uint64

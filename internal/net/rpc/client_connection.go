@@ -69,6 +69,7 @@ type clientConnection struct {
 	isTunnel      bool
 	// isResolving is true while the connection waits for the resolver, and so expects no byte from the peer.
 	isResolving bool
+	queueState
 	connectionLiveness
 }
 
@@ -85,7 +86,7 @@ func (c *clientConnection) run() {
 	}
 	defer connection.Close()
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
-	c.socket.Conn, c.socket.transferredBytes = connection, &client.counters.transferredBytes
+	c.socket.Conn, c.socket.transferredBytes, c.socket.onQueueState = connection, &client.counters.transferredBytes, c.recordQueueState
 	// A slow dial must not use up the timeout of the handshake. A fast one proves nothing, because the kernel answers for a stopped process.
 	if now := time.Now(); now.Sub(dialTime) >= detector.MinSlowRoundTrip {
 		c.peer.mutex.Lock()

@@ -50,6 +50,9 @@
 // that once a second, and before the response. Each report restarts the timeouts of the caller (clock.WithCallTimeout).
 // Keepalives (clock.WithKeepaliveTimeout) reach the caller in the same way.
 //
+// A server computes only a few TLS handshakes at once. It sends a notice every 2 s to each client that waits, which
+// restarts the timeouts of that connection and of its calls (handshake_queue.go, handshake_wait.go).
+//
 // # Relays
 //
 // With ClientConfig.ListRelays, a Client also probes a peer through other servers
@@ -72,11 +75,11 @@
 //
 // Read-only credentials and enrollment connections each have separate budgets,
 // of which a clientQuota gives one client only a part. anonymousSet bounds the
-// connections that have shown no valid certificate.
+// connections that have shown no valid certificate, except for those in the handshakeQueue.
 //
 // # Lock order
 //
-//	Client.mutex (a leaf)
+//	Client.mutex, handshakeWaits.mutex (leaves)
 //	peer.mutex -> frameWriter.mutex
 //	Server.mutex, serverConnection.mutex, quotaTable.mutex, anonymousSet.mutex, socket.outputMutex (leaves)
 //

@@ -43,3 +43,12 @@ func (s *Server) CountQueuedBytes() (byteCount int) {
 
 // CountHandshakes returns the number of completed handshakes.
 func (s *Server) CountHandshakes() uint64 { return s.handshakeCount.Load() }
+
+// BlockHandshakes occupies every permit until resume, as the handshakes of earlier clients would.
+func (s *Server) BlockHandshakes() (resume func()) {
+	var permitCount int64
+	for s.handshakes.permits.TryAcquire(1) {
+		permitCount++
+	}
+	return func() { s.handshakes.permits.Release(permitCount) }
+}

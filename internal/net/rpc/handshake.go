@@ -82,6 +82,7 @@ func prepareTLSConfig(config *tls.Config) *tls.Config {
 func (c *Client) performHandshake(socket *socket) (stream io.ReadWriter, roundTripTime time.Duration, err error) {
 	stream = socket
 	if c.tlsConfig != nil {
+		socket.expectsQueueNotices = true
 		secure := tls.Client(socket, prepareTLSConfig(c.tlsConfig))
 		if err := secure.Handshake(); err != nil {
 			return nil, 0, classifyHandshakeError(err)
@@ -128,8 +129,8 @@ func (c *serverConnection) performHandshake() (io.ReadWriter, error) {
 	var stream io.ReadWriter = &c.socket
 	var refusal error
 	if c.server.tlsConfig != nil {
-		secure := tls.Server(&c.socket, prepareTLSConfig(c.server.tlsConfig))
-		if err := secure.Handshake(); err != nil {
+		secure, err := c.performTLSHandshake()
+		if err != nil {
 			return nil, classifyHandshakeError(err)
 		}
 		stream, refusal = secure, c.admitClient(secure.ConnectionState())
@@ -153,6 +154,18 @@ func (c *serverConnection) performHandshake() (io.ReadWriter, error) {
 	}
 	c.socket.buffersWrites = true
 	return stream, nil
+}
+
+func (c *serverConnection) performTLSHandshake() (*tls.Conn, error) {
+	release, err := c.admitHandshake()
+	if err != nil {
+		return nil, err
+	}
+	secure := tls.Server(&c.socket, prepareTLSConfig(c.server.tlsConfig))
+	err = secure.Handshake()
+	release()
+	c.socket.beforeTransfer = nil
+	return secure, err
 }
 
 // answerGreetings sends the preface, and answers greeting and the greetings that follow it.

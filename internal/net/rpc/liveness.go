@@ -110,11 +110,15 @@ func (p *peer) handleTick() {
 	}
 }
 
-// getIdleDelayLocked returns the time until the next tick while no connection is busy, so that every call is a long poll.
+// getIdleDelayLocked returns the time until the next tick while no connection is busy, so that every call is a long poll or waits for a queued handshake.
 func (p *peer) getIdleDelayLocked(now time.Time) time.Duration {
 	delay := idleTimeout
 	for _, connection := range p.slots {
-		if connection != nil && len(connection.calls) > 0 {
+		switch {
+		case connection == nil:
+		case connection.isQueued:
+			delay = min(delay, queueNoticeLifetime-now.Sub(connection.lastNoticeTime))
+		case len(connection.calls) > 0:
 			delay = min(delay, connection.getLongPollPingIntervalLocked()-now.Sub(connection.lastBusyTime))
 		}
 	}
@@ -169,6 +173,10 @@ func (c *clientConnection) checkLivenessLocked(now time.Time, needsPings bool) (
 	}
 	receiveCount := c.socket.receiveCount.Load()
 	hasReceived, c.lastReceiveCount = receiveCount != c.lastReceiveCount, receiveCount
+	if c.isBetweenNotices(now) {
+		c.waitDuration, c.lastBusyTime = 0, now
+		return false, hasReceived
+	}
 	c.checkProgressLocked(now, hasReceived)
 	isBusy = c.hasUnansweredFrame || !c.isEstablished || needsPings || c.hasOrdinaryCallLocked()
 	if !isBusy && len(c.calls) > 0 && now.Sub(c.lastBusyTime) >= c.getLongPollPingIntervalLocked() {

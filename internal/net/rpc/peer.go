@@ -45,7 +45,7 @@ type peer struct {
 	isRemoved bool
 	// usesControlClass is true once the peer has had a connection of ClassControl.
 	usesControlClass bool
-	lastRead         endedRead
+	lastRead         recentWait
 	livenessState
 	roundTripState
 	pathState
@@ -55,6 +55,8 @@ type peer struct {
 // caller uses only one connection. Uploads count only their unwritten bytes, so a slow handler causes no handshake.
 func (p *peer) selectSlotLocked(method Method, hasAttachment bool) int {
 	switch {
+	case method.Class == ClassControl && !p.isEstablishedLocked(int(ClassControl)) && p.isEstablishedLocked(int(ClassRequest)) && p.client.handshakeWaits.getDelay() > 0:
+		return int(ClassRequest) // An urgent call would wait longer for a handshake than behind other requests.
 	case method.Class != ClassBulk:
 		return int(method.Class)
 	case method.IsUploadControl:
@@ -66,11 +68,17 @@ func (p *peer) selectSlotLocked(method Method, hasAttachment bool) int {
 	}
 	bestSlot := firstSlot
 	for slot := firstSlot; slot < firstSlot+bulkSlotCount; slot++ {
-		if getLoad(slot) < getLoad(bestSlot) {
+		if getLoad(slot) < getLoad(bestSlot) && (p.slots[slot] != nil || p.acceptsFurtherConnectionLocked(p.slots[bestSlot])) {
 			bestSlot = slot
 		}
 	}
 	return bestSlot
+}
+
+// acceptsFurtherConnectionLocked reports whether a handshake is worth relieving the loaded connection. It is not while handshakes
+// are slow. The first download connection does not show that before it is established, and many clients may be starting at once.
+func (p *peer) acceptsFurtherConnectionLocked(loaded *clientConnection) bool {
+	return (loaded.isEstablished || loaded.slot >= firstUploadSlot) && p.client.handshakeWaits.getDelay() == 0
 }
 
 // getUploadBacklogLocked returns the queued bytes of slot, in units of uploadBacklogBytes.
@@ -87,6 +95,10 @@ func (p *peer) selectProbeSlotLocked() int {
 		return int(ClassControl)
 	}
 	return int(ClassRequest)
+}
+
+func (p *peer) isEstablishedLocked(slot int) bool {
+	return p.slots[slot] != nil && p.slots[slot].isEstablished
 }
 
 func (p *peer) countCallsLocked(slot int) int {

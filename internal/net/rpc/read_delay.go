@@ -4,38 +4,46 @@ package rpc
 
 import "time"
 
-// endedRead is the longest recent read of a peer. It counts for as long after its end as it has lasted.
-type endedRead struct {
+// recentWait is the longest of several recent waits. It counts for as long after its end as it has lasted.
+type recentWait struct {
 	duration time.Duration
 	endTime  time.Time
 }
 
-func (r endedRead) getDuration(now time.Time) time.Duration {
+func (r *recentWait) getDuration(now time.Time) time.Duration {
 	if now.Sub(r.endTime) > r.duration {
 		return 0
 	}
 	return r.duration
 }
 
-func (p *peer) recordCallEndLocked(call outstandingCall) {
-	if call.progress == nil {
-		return
+func (r *recentWait) recordWait(duration time.Duration, now time.Time) {
+	if duration > r.getDuration(now) {
+		*r = recentWait{duration: duration, endTime: now}
 	}
-	if now := time.Now(); now.Sub(call.startTime) > p.lastRead.getDuration(now) {
-		p.lastRead = endedRead{duration: now.Sub(call.startTime), endTime: now}
+}
+
+func (p *peer) recordCallEndLocked(call outstandingCall) {
+	if call.progress != nil {
+		now := time.Now()
+		p.lastRead.recordWait(now.Sub(call.startTime), now)
 	}
 }
 
 // GetReadDelay estimates the duration of a new read from address, as that of its longest outstanding or recent one. It is 0 without any.
+// If the read needs a new connection, it is at least the recent wait for handshakes.
 func (c *Client) GetReadDelay(address string) time.Duration {
 	value, exists := c.peers.Load(address)
 	if !exists {
-		return 0
+		return c.handshakeWaits.getDelay()
 	}
 	peer, now := value.(*peer), time.Now()
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	delay := peer.lastRead.getDuration(now)
+	if !peer.isEstablishedLocked(firstDownloadSlot) {
+		delay = max(delay, c.handshakeWaits.getDelay())
+	}
 	for _, connection := range peer.slots {
 		if connection == nil {
 			continue

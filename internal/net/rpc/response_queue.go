@@ -70,7 +70,7 @@ func (c *Client) IsQueued(ctx context.Context, address string) bool {
 			continue
 		}
 		for _, call := range connection.calls {
-			if call.progress == progress && time.Since(call.queueAdvanceTime) < queueReportLifetime {
+			if call.progress == progress && (time.Since(call.queueAdvanceTime) < queueReportLifetime || connection.isQueued && peer.failure == nil) {
 				return true
 			}
 		}

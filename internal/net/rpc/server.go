@@ -65,6 +65,7 @@ type Server struct {
 	budgets, readerBudgets, enrollmentBudgets [classCount]*classBudget
 	readerQuotas                              quotaTable
 	anonymous                                 anonymousSet
+	handshakes                                *handshakeQueue
 	handshakeCount, transferredBytes          atomic.Uint64
 
 	ctx        context.Context // ends in Close
@@ -100,6 +101,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 		readerBudgets:     newClassBudgets(restrictedMessageBytes),
 		enrollmentBudgets: newClassBudgets(restrictedMessageBytes),
 		readerQuotas:      quotaTable{quotas: map[certificate.ID]*clientQuota{}},
+		handshakes:        newHandshakeQueue(),
 		idleWorkers:       make(chan func()),
 		connections:       map[*serverConnection]struct{}{},
 	}

@@ -70,8 +70,12 @@ func (c *serverConnection) answerPing(callID uint64) {
 func (c *serverConnection) checkLiveness() {
 	c.inactiveTickCount++
 	if !c.isEstablished.Load() {
+		// The server sends only notices and the answers to complete steps, so single bytes of a client restart no timeout.
+		if sendCount := c.socket.sendCount.Load(); sendCount != c.lastTransferCount {
+			c.lastTransferCount, c.inactiveTickCount = sendCount, 0
+		}
 		if c.inactiveTickCount >= handshakeTimeoutTicks {
-			c.cancel(fmt.Errorf("handshake incomplete after %v", handshakeTimeoutTicks*serverTickInterval))
+			c.cancel(fmt.Errorf("a step of the handshake is incomplete after %v", handshakeTimeoutTicks*serverTickInterval))
 		}
 		return
 	}

@@ -43,6 +43,11 @@ type socket struct {
 	input       *buffer.Buffer
 	inputOffset int
 
+	// These fields serve the handshake (handshake_queue.go). Both functions are optional.
+	expectsQueueNotices bool
+	onQueueState        func(isQueued bool)
+	beforeTransfer      func()
+
 	// buffersWrites is set after the handshake. From then on Write never blocks,
 	// so no goroutine waits for the network while it holds a mutex of tls.Conn.
 	buffersWrites bool
@@ -52,7 +57,13 @@ type socket struct {
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
+	if s.expectsQueueNotices {
+		return s.skipQueueNotices(destination)
+	}
 	if s.input == nil {
+		if s.beforeTransfer != nil {
+			s.beforeTransfer()
+		}
 		if !s.readsAhead || len(destination) >= readAheadThresholdBytes {
 			return s.receive(destination)
 		}
@@ -88,6 +99,9 @@ func (s *socket) receive(destination []byte) (int, error) {
 
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.buffersWrites {
+		if s.beforeTransfer != nil {
+			s.beforeTransfer()
+		}
 		return len(data), s.send(data)
 	}
 	s.outputMutex.Lock()
