@@ -20,3 +20,9 @@
 **Cost.** A range that keeps its leader but commits nothing holds an attempt's other locks for up to 20 s, once, instead of for 3 s at a time. A call that has run for 0.25 s can get one more frame each second, and one before its response.
 
 **Tests.** `kvserver/progress_test.go`. Without the fix, the calls of all four tests do not return in time.
+
+## Elections with slow syncs
+
+The election timeout doubled only up to 6.4 s, and each step of an election waits for up to two syncs. With syncs of 4.5 s, each term therefore aborted the previous one. From the second term on, the timeout now also has three times the recent sync latency of the range's majority, which the heartbeats carry. The first term has none, because that latency can be a stall that has ended.
+
+In virtual time, nine ranges whose two remaining nodes had syncs of 4.5 s elected no leader in 54 s, and now all do in 18 to 23 s. With 2 s, it was 20 s and is 10 s (`TestRangesWithSlowSyncsElectLeaders`). With 9 s they still elect none, because such a node counts as stalled.

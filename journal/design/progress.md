@@ -30,6 +30,7 @@ A node reports both once a second, and before the response. They cross any numbe
 | | A subscription's grant | That of its first four requests with each longer extension. Later ones get grants that are as useless. |
 | | The subscribers of a change | None. Their grants end within seconds. |
 | Connection | Its request or its response, which arrive slowly | Their bytes |
+| | Its handshake | Each [notice of the node's queue](../bugs/t229-hot-file-reads-fail.md#the-fix), on any connection of the client |
 | | Room among the calls in progress, after a refusal | Each admitted call that succeeds |
 | | Memory for the response | Each written response |
 | Leader | A reservation | Each release by a holder, and each commit of the key. An expiry is none, because all expire in a range that commits nothing. |
@@ -58,6 +59,4 @@ Formerly any slow command of a range was an advance for every request there, wha
 
 - If the anchor's own entry stalls, later attempts of that request count as no progress at all. One that then needs over 25 s fails.
 - A request that needs over 40 s to reach its leader still expires. Its client cannot tell that from a forgotten outcome.
-- An election is still abandoned although it advances. Its timeout ends at 6.4 s, and votes need two to four syncs. With syncs of 4.5 s on a majority, a range that had lost its leader got no other in virtual time.
-- A wait for a handshake is no progress ([T229](../bugs/t229-hot-file-reads-fail.md)).
 - A handler that waits only for the processor reports nothing. The 48 delays cover it.

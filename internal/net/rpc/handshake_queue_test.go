@@ -94,8 +94,8 @@ func TestClientAddsNoOptionalConnectionWhileHandshakesAreSlow(t *testing.T) {
 		ctx, _ := rpc.WithProgress(t.Context())
 		for range 4 {
 			f.startCall(ctx, methodBulkWait, nil, nil)
+			advanceTime(1250 * time.Millisecond)
 		}
-		advanceTime(5 * time.Second)
 		require.True(t, f.client.IsQueued(ctx, serverAddress), "the reads would be decoded")
 		require.Greater(t, f.client.GetReadDelay("other:1"), 5*time.Second, "a hedge would need a handshake too")
 		require.NoError(t, f.call(methodUrgentEcho))

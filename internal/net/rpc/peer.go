@@ -53,6 +53,7 @@ type peer struct {
 
 // selectSlotLocked returns the least loaded slot for a call of method. It prefers low indexes, so that a sequential
 // caller uses only one connection. Uploads count only their unwritten bytes, so a slow handler causes no handshake.
+// Neither does any load while handshakes are slow.
 func (p *peer) selectSlotLocked(method Method, hasAttachment bool) int {
 	switch {
 	case method.Class == ClassControl && !p.isEstablishedLocked(int(ClassControl)) && p.isEstablishedLocked(int(ClassRequest)) && p.client.handshakeWaits.getDelay() > 0:
@@ -68,17 +69,11 @@ func (p *peer) selectSlotLocked(method Method, hasAttachment bool) int {
 	}
 	bestSlot := firstSlot
 	for slot := firstSlot; slot < firstSlot+bulkSlotCount; slot++ {
-		if getLoad(slot) < getLoad(bestSlot) && (p.slots[slot] != nil || p.acceptsFurtherConnectionLocked(p.slots[bestSlot])) {
+		if getLoad(slot) < getLoad(bestSlot) && (p.slots[slot] != nil || p.client.handshakeWaits.getDelay() == 0) {
 			bestSlot = slot
 		}
 	}
 	return bestSlot
-}
-
-// acceptsFurtherConnectionLocked reports whether a handshake is worth relieving the loaded connection. It is not while handshakes
-// are slow. The first download connection does not show that before it is established, and many clients may be starting at once.
-func (p *peer) acceptsFurtherConnectionLocked(loaded *clientConnection) bool {
-	return (loaded.isEstablished || loaded.slot >= firstUploadSlot) && p.client.handshakeWaits.getDelay() == 0
 }
 
 // getUploadBacklogLocked returns the queued bytes of slot, in units of uploadBacklogBytes.
