@@ -33,7 +33,7 @@ type treeCopyOptions struct {
 func (o *treeCopyOptions) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVarP(&o.isRecursive, "recursive", "r", false, "copy a tree, with its owners, modes, times, links, holes and extended attributes")
 	flags.IntVar(&o.JobCount, "jobs", defaultCopyJobCount, "with -r, the `number` of files to copy at once")
-	flags.BoolVarP(&o.KeepsNewer, "update", "u", false, "with -r, change only older files, and none from a snapshot of the destination")
+	flags.BoolVarP(&o.KeepsNewer, "update", "u", false, "with -r, change only older files, and none from a snapshot of the same cluster")
 	flags.StringVar(&o.shard, "shard", "1/1", "with -r, copy only part `I/N` of the files, so that N machines share the copy")
 	flags.BoolVar(&o.Verifies, "verify", false, "with -r, compare the bytes of every file with its source, and copy those again that differ")
 	flags.BoolVar(&o.OmitsImmutableFlag, "omit-immutable", false, "with -r, ignore the immutable flag")

@@ -53,7 +53,7 @@ func (c Cluster) OpenDestination(ctx context.Context, path string) (Location, er
 
 // newLocation takes the result of the resolution of locationPath. attributes is nil if that is absent.
 func (c Cluster) newLocation(locationPath string, snapshot *fs.Snapshot, attributes *fs.Attributes, parent uint64, name string) Location {
-	location := Location{parent: liveDirectory{c, parent}, name: name, walkAncestors: func() func(context.Context) (ancestor, error) {
+	return Location{parent: liveDirectory{c, parent}, name: name, walkAncestors: func() func(context.Context) (ancestor, error) {
 		current, isStarted := attributes, false
 		directoryPath, baseName := path.Split(strings.TrimRight(locationPath, "/"))
 		return func(ctx context.Context) (next ancestor, err error) {
@@ -78,20 +78,6 @@ func (c Cluster) newLocation(locationPath string, snapshot *fs.Snapshot, attribu
 			return next, nil
 		}
 	}}
-	location.findClusterPath = func(ctx context.Context) (fs.Origin, string, error) {
-		for nextAncestor, clusterPath := location.walkAncestors(), ""; ; {
-			current, err := nextAncestor(ctx)
-			if err != nil || current.origin.Inode == fs.RootInode {
-				return current.origin, path.Join("/", clusterPath), err
-			}
-			name, err := current.findName(ctx)
-			if err != nil {
-				return fs.Origin{}, "", err
-			}
-			clusterPath = path.Join(name, clusterPath)
-		}
-	}
-	return location
 }
 
 // findDirectoryName does not depend on the symbolic links of the path that has led to directory. The name of the root is empty.
@@ -141,6 +127,14 @@ type clusterInode struct {
 }
 
 func (i clusterInode) getOrigin(context.Context) (fs.Origin, error) { return i.listed, nil }
+
+func (i clusterInode) getRootOrigin(ctx context.Context) (fs.Origin, error) {
+	root, err := i.reader.GetAttributes(ctx, fs.RootInode)
+	if err != nil {
+		return fs.Origin{}, err
+	}
+	return root.GetOrigin(i.listed.IsInSnapshot), nil
+}
 
 func (i clusterInode) getAttributes(ctx context.Context) (*fs.Attributes, error) {
 	return i.reader.GetAttributes(ctx, i.number)

@@ -26,7 +26,7 @@ type Options struct {
 	// The copy has only the files of shard ShardIndex, which is below ShardCount.
 	ShardIndex, ShardCount int
 	// KeepsNewer changes only the destination files that are strictly older than their source, and leaves the metadata of each complete directory.
-	// From a snapshot of the destination, it changes no existing entry.
+	// From a snapshot of the same cluster, it changes no existing entry.
 	KeepsNewer bool
 	// Verifies compares the bytes of each file with its source, also the bytes of a file that seems complete.
 	Verifies bool
@@ -76,6 +76,8 @@ type copier struct {
 	// root is the task of the whole copy, and sourceOrigin describes its source.
 	root         task
 	sourceOrigin fs.Origin
+	// sourceRootOrigin is zero unless KeepsNewer is set and the source is in a snapshot.
+	sourceRootOrigin fs.Origin
 	// isSourceInMount and isDestinationInMount report that the errors of a side are those of system calls on Nereid.
 	isSourceInMount, isDestinationInMount bool
 	// destinationRoot is set before any other directory is copied.
@@ -137,9 +139,9 @@ func (c *copier) inspectRoots(ctx context.Context, source, destination Location)
 		c.isDestinationInMount, local.isMountDestination = origin.Inode != 0, origin.Inode != 0
 	}
 	if c.KeepsNewer && c.sourceOrigin.IsInSnapshot {
-		c.root.isRestore, c.root.restriction, err = compareAncestors(ctx, source, destination)
+		return c.inspectRestore(ctx, source, destination)
 	}
-	return err
+	return nil
 }
 
 // copyRoot returns only an error of the lookup of destination.
@@ -184,7 +186,7 @@ type task struct {
 	targetName
 	// existing is the entry of name in destinationParent, or nil.
 	existing *entry
-	// isRestore reports that Options.KeepsNewer is set, and that the source is in a snapshot of the destination.
+	// isRestore reports that Options.KeepsNewer is set, and that the source is in a snapshot of the destination's cluster.
 	isRestore bool
 	// restriction applies to the mode of a new entry. It is nil unless isRestore.
 	restriction *restriction

@@ -45,9 +45,14 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	if c.destinationRoot == nil {
 		c.destinationRoot = t.existing
 	}
-	isSameDirectory, err := c.detectRestore(ctx, &t)
-	if err != nil {
+	if err := c.detectRestore(ctx, &t); err != nil {
 		return err
+	}
+	isSameDirectory := false
+	if t.isRestore && !isNew {
+		if isSameDirectory, err = isSnapshotOfExisting(ctx, t); err != nil {
+			return err
+		}
 	}
 	if isComplete := t.existing.Mode&(syscall.S_ISVTX|0o777) != incompleteDirectoryMode; isSameDirectory || c.KeepsNewer && isComplete && !isNew {
 		return c.updateEntries(ctx, t, isSameDirectory)

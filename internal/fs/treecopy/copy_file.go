@@ -13,6 +13,11 @@ import (
 
 // copyName copies an entry that is no directory.
 func (c *copier) copyName(ctx context.Context, t task) (err error) {
+	if t.path == "." { // It can be the bind mount of one file.
+		if err := c.detectRestore(ctx, &t); err != nil {
+			return err
+		}
+	}
 	switch {
 	case t.existing == nil:
 	case t.existing.IsDirectory():

@@ -76,6 +76,8 @@ type inode interface {
 	getAttributes(ctx context.Context) (*fs.Attributes, error)
 	// getOrigin returns only the immutable flag for an inode of another filesystem.
 	getOrigin(ctx context.Context) (fs.Origin, error)
+	// getRootOrigin is getOrigin for the root of the inode's filesystem.
+	getRootOrigin(ctx context.Context) (fs.Origin, error)
 	readSymlink(ctx context.Context) (string, error)
 	listXattrs(ctx context.Context) ([]string, error)
 	getXattr(ctx context.Context, name string) ([]byte, error)
@@ -117,14 +119,14 @@ type Location struct {
 	isLocal  bool
 	// walkAncestors returns a function that yields the location itself, then its directory, and so on. The zero value stands for one that is absent or unknown.
 	walkAncestors func() func(context.Context) (ancestor, error)
-	// findClusterPath returns the origin of the root of the location's filesystem, and the path from there.
-	findClusterPath func(context.Context) (root fs.Origin, path string, _ error)
 }
 
 // ancestor is a location or a directory above it.
 type ancestor struct {
 	origin     fs.Origin
 	attributes *fs.Attributes
+	// hidesAncestors marks the root of a bind mount or of a mount of a subdirectory, whose name is unknown.
+	hidesAncestors bool
 	// findName can list a directory.
 	findName func(context.Context) (string, error)
 }

@@ -14,7 +14,7 @@
 //     of it. The tree is therefore complete once all shards have succeeded, in any order.
 //  5. Whatever the destination does not keep is a failure of that path. The copy continues with the other paths.
 //  6. With Options.KeepsNewer, only a strictly older file changes, and one of Nereid keeps its inode (overwrite.go).
-//     From a snapshot of the destination, no existing entry changes (restore.go).
+//     From a snapshot of the same cluster, no existing entry changes (restore.go).
 //  7. A name that the listing of the destination lacks is created exclusively. After a conflict the directory
 //     is listed again, which tells a concurrent change from two names that the destination takes for one.
 package treecopy

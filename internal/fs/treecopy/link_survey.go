@@ -88,11 +88,11 @@ func (c *copier) surveyLinks(ctx context.Context) error {
 // surveyDirectory omits a directory that is gone or unreadable, which the copy reports itself.
 func (c *copier) surveyDirectory(ctx context.Context, t task, slots chan struct{}) error {
 	var listed listing
-	_, err := c.detectRestore(ctx, &t)
+	err := c.detectRestore(ctx, &t)
 	if err == nil {
 		listed, err = listDirectories(ctx, t)
 	}
-	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.ENOENT) || errors.Is(err, errSourceChanged) {
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.ENOENT) || errors.Is(err, errSourceChanged) || errors.Is(err, errDestinationChanged) {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("%q: %w", t.path, err)

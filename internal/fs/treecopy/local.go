@@ -8,12 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -30,14 +28,6 @@ func OpenLocal(path string, shardIndex int) (Location, error) {
 	parentPath, _ := os.Readlink(parent.getPath()) // Without a name, no ancestor is compared.
 	location := Location{parent: localDirectory{parent, tree, &sync.Mutex{}}, name: name, isLocal: true}
 	absolutePath := filepath.Join("/", parentPath, name)
-	location.findClusterPath = func(ctx context.Context) (fs.Origin, string, error) {
-		root, err := localInode{parent}.readOrigin(ctx, fs.RootOriginXattrName)
-		if err != nil || root.Inode == 0 {
-			return fs.Origin{}, "", err
-		}
-		clusterPath, err := findFilesystemPath(parent, absolutePath)
-		return root, clusterPath, err
-	}
 	location.walkAncestors = func() func(context.Context) (ancestor, error) {
 		nextPath, nextNames := parent.getChildPath(name), absolutePath
 		return func(ctx context.Context) (ancestor, error) {
@@ -66,20 +56,12 @@ func describeLocalAncestor(ctx context.Context, path string, result *ancestor) e
 		result.attributes = found.Attributes
 		result.origin, err = localInode{opened}.getOrigin(ctx)
 	}
+	if err == nil && result.origin.Inode > fs.RootInode {
+		var status unix.Statx_t
+		err = unix.Statx(int(opened), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status)
+		result.hidesAncestors = status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+	}
 	return err
-}
-
-// findFilesystemPath returns the path of absolutePath, which is in directory, from the root of its filesystem. It is empty if the mount is detached.
-func findFilesystemPath(directory descriptor, absolutePath string) (string, error) {
-	var status unix.Statx_t
-	if err := unix.Statx(int(directory), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status); err != nil {
-		return "", err
-	}
-	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) { return uint64(mount.ID) != status.Mnt_id, false })
-	if len(mounts) == 0 {
-		return "", err
-	}
-	return filepath.Join(mounts[0].Root, strings.TrimPrefix(absolutePath, mounts[0].Mountpoint)), err
 }
 
 // descriptor has O_PATH. Calls reach its inode through /proc, whatever has happened to its name.

@@ -26,6 +26,10 @@ func (i localInode) getOrigin(ctx context.Context) (fs.Origin, error) {
 	return i.readOrigin(ctx, fs.OriginXattrName)
 }
 
+func (i localInode) getRootOrigin(ctx context.Context) (fs.Origin, error) {
+	return i.readOrigin(ctx, fs.RootOriginXattrName)
+}
+
 func (i localInode) readOrigin(ctx context.Context, xattrName string) (origin fs.Origin, _ error) {
 	value := make([]byte, binary.Size(origin))
 	switch length, err := unix.Getxattr(i.getPath(), xattrName, value); {

@@ -1,13 +1,13 @@
 package treecopy
 
-// A restore is a copy with Options.KeepsNewer from a snapshot of its destination. It only creates
+// A restore is a copy with Options.KeepsNewer from a snapshot into the same cluster. It only creates
 // missing names, because a modification time does not tell whether a file was written after the snapshot.
+// The rule ignores paths: a directory can be created again, and a mount can hide its ancestors.
 
 import (
 	"context"
 	"errors"
 	"os"
-	"regexp"
 	"slices"
 	"syscall"
 
@@ -23,38 +23,59 @@ func getOrigin(ctx context.Context, parent directory, child *entry) (fs.Origin, 
 	return opened.getOrigin(ctx)
 }
 
-// compareAncestors reports whether source, which is in a snapshot, is the inode of destination or has its path below a
-// common directory. It also returns the restriction by the directories between that one and destination.
-func compareAncestors(ctx context.Context, source, destination Location) (isRestore bool, _ *restriction, _ error) {
+// getRootOrigin identifies the cluster of child.
+func getRootOrigin(ctx context.Context, parent directory, child *entry) (fs.Origin, error) {
+	opened, err := parent.openInode(ctx, child)
+	if err != nil {
+		return fs.Origin{}, err
+	}
+	defer opened.close()
+	return opened.getRootOrigin(ctx)
+}
+
+// inspectRestore takes a source that is in a snapshot.
+func (c *copier) inspectRestore(ctx context.Context, source, destination Location) (err error) {
+	if c.sourceRootOrigin, err = getRootOrigin(ctx, source.parent, c.root.source); err != nil {
+		return err
+	}
+	parent := task{destinationParent: c.root.destinationParent}
+	if parent.existing, err = destination.parent.findEntry(ctx, "."); err != nil {
+		return err
+	}
+	if err = c.detectRestore(ctx, &parent); err == nil && parent.isRestore {
+		c.root.isRestore = true
+		c.root.restriction, err = computeAncestorRestriction(ctx, source, destination)
+	}
+	return err
+}
+
+// computeAncestorRestriction returns the restriction by the directories above destination that have
+// taken the names of those above source, which is in a snapshot. It is nil if the paths are known to differ.
+func computeAncestorRestriction(ctx context.Context, source, destination Location) (*restriction, error) {
 	nextSource, nextDestination := source.walkAncestors(), destination.walkAncestors()
 	var recreated []task
 	for level := 0; ; level++ {
 		former, sourceErr := nextSource(ctx)
 		current, err := nextDestination(ctx)
 		if err = errors.Join(sourceErr, err); err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, os.ErrPermission) {
-			return false, nil, err
+			return nil, err
 		}
 		if former.origin.IsSnapshotOf(current.origin) {
 			break
 		}
-		isSameName := false
-		if former.origin.IsInSnapshot && (level == 0 || current.origin.Inode != 0) {
-			formerName, sourceErr := former.findName(ctx)
-			currentName, err := current.findName(ctx)
-			if err = errors.Join(sourceErr, err); err != nil {
-				return false, nil, err
-			}
-			isSameName = formerName == currentName && formerName != ""
-		}
-		if !isSameName {
-			// A bind mount hides the common directory, so the paths must do.
-			if isSamePath, err := hasSameClusterPath(ctx, source, destination); err != nil || !isSamePath {
-				return false, nil, err
-			}
-			break
+		if !former.origin.IsInSnapshot || level > 0 && current.origin.Inode == 0 {
+			return nil, nil
 		}
 		if level > 0 {
 			recreated = append(recreated, task{source: &entry{Attributes: former.attributes}, existing: &entry{Attributes: current.attributes}})
+		}
+		if former.hidesAncestors || current.hidesAncestors {
+			break
+		}
+		formerName, sourceErr := former.findName(ctx)
+		currentName, err := current.findName(ctx)
+		if err = errors.Join(sourceErr, err); err != nil || formerName != currentName || formerName == "" {
+			return nil, err
 		}
 	}
 	var inherited *restriction
@@ -62,23 +83,8 @@ func compareAncestors(ctx context.Context, source, destination Location) (isRest
 		t.restriction = inherited
 		inherited = computeRestriction(t)
 	}
-	return true, inherited, nil
+	return inherited, nil
 }
-
-// hasSameClusterPath reports whether source, without the components that name its snapshot, has the path of destination in the same cluster.
-func hasSameClusterPath(ctx context.Context, source, destination Location) (bool, error) {
-	if !source.isLocal && !destination.isLocal { // Nothing hides their ancestors.
-		return false, nil
-	}
-	destinationRoot, destinationPath, err := destination.findClusterPath(ctx)
-	if err != nil || destinationPath == "" {
-		return false, err
-	}
-	sourceRoot, sourcePath, err := source.findClusterPath(ctx)
-	return snapshotComponents.ReplaceAllString(sourcePath, "") == destinationPath && sourceRoot.IsSnapshotOf(destinationRoot), err
-}
-
-var snapshotComponents = regexp.MustCompile("/" + regexp.QuoteMeta(fs.SnapshotDirectoryName) + "/[^/]+")
 
 // isSnapshotOfExisting reports whether t.source is the inode of t.existing in a snapshot.
 func isSnapshotOfExisting(ctx context.Context, t task) (bool, error) {
@@ -90,13 +96,15 @@ func isSnapshotOfExisting(ctx context.Context, t task) (bool, error) {
 	return source.IsSnapshotOf(existing), err
 }
 
-// detectRestore takes the task of an existing directory. If that is its own source, also one that was moved, it sets t.isRestore.
-func (c *copier) detectRestore(ctx context.Context, t *task) (isSameDirectory bool, err error) {
-	if c.KeepsNewer && c.sourceOrigin.IsInSnapshot {
-		isSameDirectory, err = isSnapshotOfExisting(ctx, *t)
-		t.isRestore = t.isRestore || isSameDirectory
+// detectRestore sets t.isRestore if t.existing is in the cluster of the source snapshot.
+// Each directory needs it, because a local destination can have a mount below it.
+func (c *copier) detectRestore(ctx context.Context, t *task) error {
+	if t.isRestore || t.existing == nil || !c.sourceRootOrigin.IsInSnapshot {
+		return nil
 	}
-	return isSameDirectory, err
+	root, err := getRootOrigin(ctx, t.destinationParent, t.existing)
+	t.isRestore = c.sourceRootOrigin.IsSnapshotOf(root)
+	return convertDestinationError(err)
 }
 
 // restriction keeps restored entries from the users whom a directory of the snapshot excluded, and whom

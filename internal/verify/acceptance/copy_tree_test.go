@@ -43,7 +43,7 @@ func TestRecursiveCopy(t *testing.T) {
 				"recreated": checkUndeleteIntoRecreatedDirectory, "in-place": checkUpdateOverwritesInPlace, "unchanged": checkUpdateFailsWithoutEffect,
 				"flags": checkImmutableFlagAndAccessTimes, "shorter": checkWriteOfShorterInput, "aliases": checkUndeleteThroughAnotherPath,
 				"readers": checkUndeleteAdmitsNoReader, "unjoinable": checkUndeleteOfLinksThatCannotJoin, "setgid": checkUpdateKeepsSetGroupIDBit,
-				"sticky": checkUndeleteKeepsDirectoryWithIncompleteMode, "resumed": checkUpdateCompletesImmutableFlag,
+				"sticky": checkUndeleteKeepsDirectoryWithIncompleteMode, "resumed": checkUpdateCompletesImmutableFlag, "subdirectory": checkUndeleteThroughSubdirectoryMounts,
 			}
 			for name, check := range checks {
 				if form == "mount" {

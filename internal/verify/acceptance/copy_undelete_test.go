@@ -237,9 +237,12 @@ func checkUndeleteIntoRecreatedDirectory(t *testing.T, c *cluster, _, argument, 
 	assertContent(t, []byte("new\n"), mountedPath+"/results/rewritten")
 	assert.Equal(t, "755,755,640,600,640,750,644,", runInDirectory(t, mountedPath+"/results", "stat --printf '%a,' . inner member stranger inner/file removed removed/file"))
 
-	// A snapshot of another directory is an ordinary source.
+	// The rule does not depend on the path.
 	runInDirectory(t, mountedPath+"/mirror", "echo new > rewritten; touch -d @1 rewritten")
 	c.runClient("cp", "-r", "--update", argument+"/.snapshots/recreated/results", argument+"/mirror")
+	assertContent(t, []byte("new\n"), mountedPath+"/mirror/rewritten")
+	assertContent(t, []byte("old\n"), mountedPath+"/mirror/member")
+	c.runClient("cp", "-r", argument+"/.snapshots/recreated/results", argument+"/mirror")
 	assertContent(t, []byte("old\n"), mountedPath+"/mirror/rewritten")
 }
 
@@ -263,17 +266,42 @@ func checkUndeleteThroughAnotherPath(t *testing.T, c *cluster, localPath, argume
 	c.runClient("cp", "-r", "--update", boundSourcePath, argument+"/latest")
 	assertContent(t, []byte("new\n"), mountedPath+"/run/file")
 
-	// The same path on another filesystem, and a shorter one in the cluster, are other directories.
+	// Only a directory on another filesystem is updated.
 	diskPath := t.TempDir()
 	require.NoError(t, unix.Mount("tmpfs", diskPath, "tmpfs", 0, ""))
 	defer func() { assert.NoError(t, unix.Unmount(diskPath, unix.MNT_DETACH)) }()
-	for _, boundPath := range []string{diskPath + "/aliases/run", c.getMountPath(0, "run")} {
+	for boundPath, expected := range map[string]string{diskPath + "/aliases/run": "old\n", c.getMountPath(0, "run"): "outdated\n"} {
 		volumePath := t.TempDir()
 		runInDirectory(t, boundPath, "echo outdated > file; touch -d @1 file")
 		require.NoError(t, unix.Mount(boundPath, volumePath, "", unix.MS_BIND, ""))
 		defer func() { assert.NoError(t, unix.Unmount(volumePath, unix.MNT_DETACH)) }()
 		c.runClient("cp", "-r", "--update", argument+"/.snapshots/aliases/run", volumePath)
-		assertContent(t, []byte("old\n"), boundPath+"/file")
+		assertContent(t, []byte(expected), boundPath+"/file")
+	}
+}
+
+func checkUndeleteThroughSubdirectoryMounts(t *testing.T, c *cluster, _, argument, mountedPath string) {
+	runInDirectory(t, mountedPath, "umask 022; mkdir -m 700 project; echo old | tee project/existing project/missing")
+	c.runClient("snapshot", "create", "subdirectory")
+	defer c.runClient("snapshot", "delete", "subdirectory")
+	runInDirectory(t, mountedPath, "umask 022; rm -r project; mkdir project; echo new > project/existing; touch -d @1 project/existing")
+	mountProject := func(flags ...string) string {
+		mountPoint := t.TempDir()
+		t.Cleanup(func() { _ = unix.Unmount(mountPoint, unix.MNT_DETACH) })
+		startDaemon(t, c.directory, append([]string{"mount", mountPoint, "--config", c.getPath("client.toml"), "--subdirectory", "/subdirectory/project"}, flags...)...)
+		waitUntil(t, "the mount serves the project", func() bool { return unix.Access(mountPoint+"/existing", unix.F_OK) == nil })
+		return mountPoint
+	}
+	livePath, snapshotPath := mountProject(), mountProject("--snapshot", "subdirectory")
+	for _, source := range []string{argument + "/.snapshots/subdirectory/project", snapshotPath} {
+		for _, destination := range []string{argument + "/project", livePath} {
+			for _, suffixes := range [][]string{{""}, {"/existing", "/missing"}} {
+				for _, suffix := range suffixes {
+					c.runClient("cp", "-r", "--update", source+suffix, destination+suffix)
+				}
+				require.Equal(t, "new\nold\n755,600,", runInDirectory(t, livePath, "cat existing missing; stat --printf %a, . missing; rm missing"), "%s %s %q", source, destination, suffixes)
+			}
+		}
 	}
 }
 
