@@ -416,3 +416,5 @@ Two tests changed with the behavior that they assert. `TestUpdateReplacesAnOlder
 `TestFileOfAnotherConnectionBecomesBackingFile` raced with the reply to INIT, and failed 10 of 500 runs. It now opens a file first. Its assertions are unchanged. Not reviewed.
 
 `quota_limit_bypassed.py` expected a second commit of 8 MiB to succeed with 8 of 10 MiB used, and only the third to fail. It now requires `EDQUOT` from both. Not reviewed.
+
+`TestRecursiveCopy/*/recreated` and `aliases` required that `--update` from a snapshot overwrites another directory of the same cluster. With [T460](../bugs/t460-undelete-depends-on-paths.md) they require that it does not. Not reviewed.
