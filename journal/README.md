@@ -413,6 +413,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t268-update-changes-running-programs](bugs/t268-update-changes-running-programs.md) | T268: `cp -r --update` changes programs that are running |  |
 | [t270-clone-takes-ownerless-engine](bugs/t270-clone-takes-ownerless-engine.md) | T270: a clone took an engine that an earlier release had last opened |  |
 | [t271-restore-relinks-running-node](bugs/t271-restore-relinks-running-node.md) | T271: `node restore` with another engine directory changed a running node |  |
+| [t440-overlapping-recalls-of-a-prefix](bugs/t440-overlapping-recalls-of-a-prefix.md) | T440: a lease proxy acknowledged a recall before its clients had |  |
 | [u1-store-after-observed-change](bugs/u1-store-after-observed-change.md) | U1: a synced store was undone by a change that its thread had already read |  |
 | [u2-expiry-on-a-healthy-mount](bugs/u2-expiry-on-a-healthy-mount.md) | U2: a healthy mount dropped pinned pages |  |
 | [u3-truncating-create-keeps-pages](bugs/u3-truncating-create-keeps-pages.md) | U3: a truncating `open` that raced with a rename kept the file's pages |  |

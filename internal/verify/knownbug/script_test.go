@@ -45,7 +45,6 @@ var intermittentBugIDs = map[string]string{
 	// The load saturates a process only if the machine is slow or busy enough.
 	"open_files_stall_mount":     "U6",
 	"slow_node_keeps_leadership": "T228",
-	"hot_file_reads_fail":        "T229",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
@@ -71,6 +70,7 @@ var fixedBugIDs = map[string]string{
 	"starved_readers_delay_expiry":                    "T164",
 	"fsck_waits_for_replaced_disk":                    "T216",
 	"sidecar_copy_refused":                            "T85",
+	"hot_file_reads_fail":                             "T229",
 	"long_delay_hangs_calls":                          "K34",
 	"delay_fails_first_write":                         "K34",
 	"full_nodes_hand_over_nothing":                    "T64",
