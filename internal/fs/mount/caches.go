@@ -39,8 +39,11 @@ func (s *server) startCaches() (err error) {
 				return s.newReadContext(threadID)
 			},
 			GetCredentials: getWriteCredentials,
-			OnWritable:     func(inode uint64) { s.sizeCaches.DropPages(inode) },
-			Logger:         s.logger,
+			OnWritable: func(inode uint64) {
+				s.syncBarrier.Activate()
+				s.sizeCaches.DropPages(inode)
+			},
+			Logger: s.logger,
 		})
 	}
 	s.sizeCaches = sizecache.NewTable(sizecache.Config{

@@ -46,6 +46,7 @@ func (s *server) endService() {
 		defer cancel()
 		s.transfers.FinishLongWrites(ctx)
 		s.mappings.CommitLastStores()
+		s.syncBarrier.Close()
 		for _, connection := range s.listConnections() {
 			connection.RefuseRequests()
 		}

@@ -43,21 +43,6 @@ func TestSpliceOfGrowingFileNeverEndsInZeros(t *testing.T) {
 	})
 }
 
-// The kernel sends no request for syncfs, and the dirty pages are on another connection.
-func TestSyncfsCommitsMappedStores(t *testing.T) {
-	file, descriptor, _ := startDirtyFile(t)
-	require.NoError(t, unix.Syncfs(descriptor))
-	data := make([]byte, len("new"))
-	require.NoError(t, getError(file.writer.ReadAt(t.Context(), data, 0)))
-	// The kernel's own writeback can precede that read.
-	knownbug.ExpectIntermittentFailure(t, "U8", func() error {
-		if string(data) != "new" {
-			return fmt.Errorf("another client reads %q after syncfs", data)
-		}
-		return nil
-	})
-}
-
 // Another client reads the write, and tells the storing thread before the mount has got its update.
 func TestStoreThatFollowsAWriteObservedElsewhereSurvives(t *testing.T) {
 	update, store := newEvent(), newEvent()

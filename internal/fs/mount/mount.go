@@ -113,6 +113,7 @@ func startMount(
 func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 	connection, mount := server.connection, &Mount{server: server, done: make(chan struct{})}
 	err := server.startCaches()
+	handler = server.addSyncBarrier(handler)
 	guard, guardError := server.startGuard()
 	mount.guardProcessID = guard.ProcessID
 	go func() {
@@ -125,6 +126,9 @@ func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 	}()
 	if err = errors.Join(err, guardError); err == nil {
 		err = server.gate.Start(connection, server.sizeCaches)
+	}
+	if err == nil && server.syncBarrier != nil {
+		err = server.syncBarrier.Start(server.gate.ExemptInode)
 	}
 	if close(server.gateStarted); err != nil {
 		return nil, errors.Join(err, mount.Unmount())

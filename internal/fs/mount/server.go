@@ -24,6 +24,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/pageguard"
 	"github.com/nereidfs/nereid/internal/fs/mount/readgate"
 	"github.com/nereidfs/nereid/internal/fs/mount/sizecache"
+	"github.com/nereidfs/nereid/internal/fs/mount/syncbarrier"
 	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
 )
 
@@ -53,7 +54,9 @@ type server struct {
 	// mappings is nil if the kernel lacks mapping inodes.
 	mappings   *mapping.Server
 	sizeCaches *sizecache.Table
-	gate       *readgate.Gate
+	// syncBarrier is nil if the mount can have no stores.
+	syncBarrier *syncbarrier.Barrier
+	gate        *readgate.Gate
 	// gateStarted is closed once gate has marked the filesystem, or has failed to.
 	gateStarted  chan struct{}
 	guardedPages *pageguard.Table
@@ -134,6 +137,7 @@ func (s *server) close() {
 	s.cacheTasks.Cancel()
 	s.cacheTasks.Wait()
 	<-s.gateStarted
+	s.syncBarrier.Wait()
 	s.gate.Stop()
 	s.background.Wait()
 	s.transfers.Close()

@@ -48,7 +48,7 @@ func (c *Connection) resolvePath(path string) (int, error) {
 			if err != nil {
 				return err
 			}
-			links <- fmt.Sprintf("/proc/self/task/%d/fd/%d", unix.Gettid(), descriptor)
+			links <- GetDescriptorPath(descriptor)
 			<-reopened
 			return unix.Close(descriptor)
 		})

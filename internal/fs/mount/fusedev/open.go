@@ -31,6 +31,28 @@ func (c *Connection) OpenRoot(flags int) (int, error) {
 	return c.openRootOfNewMount(flags)
 }
 
+// OpenPrivateRoot is OpenRoot with O_RDONLY, through a copy of the mount that is in no namespace and so keeps no mount point busy.
+func (c *Connection) OpenPrivateRoot() (int, error) {
+	const flags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC
+	root, err := c.OpenRoot(unix.O_PATH)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(root)
+	// Unlike a new mount, a copy does not wait for the lock of the superblock, which a sync holds.
+	copied, err := unix.OpenTree(root, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
+	if err != nil {
+		return c.openRootOfNewMount(flags)
+	}
+	defer unix.Close(copied)
+	return unix.Open(GetDescriptorPath(copied), flags, 0)
+}
+
+// GetDescriptorPath returns the path with which any thread of this process reaches a descriptor of the calling thread.
+func GetDescriptorPath(descriptor int) string {
+	return fmt.Sprintf("/proc/self/task/%d/fd/%d", unix.Gettid(), descriptor)
+}
+
 // openRootOfNewMount mounts the connection again, because its mount point has been renamed, covered or detached.
 func (c *Connection) openRootOfNewMount(flags int) (int, error) {
 	var root int
@@ -78,6 +100,11 @@ func (c *Connection) OpenNode(nodeID uint64, flags int) (int, error) {
 		return -1, err
 	}
 	defer unix.Close(root)
+	return OpenNodeAt(root, nodeID, flags)
+}
+
+// OpenNodeAt is OpenNode for a descriptor of the root directory without O_PATH.
+func OpenNodeAt(root int, nodeID uint64, flags int) (int, error) {
 	descriptor, err := unix.OpenByHandleAt(root, unix.NewFileHandle(nodeHandleType, encodeNodeHandle(nodeID)), flags|unix.O_CLOEXEC)
 	if err != nil {
 		return -1, fmt.Errorf("open node %d by handle: %w", nodeID, err)

@@ -65,6 +65,7 @@ func (f *mappedFile) recordFailureLocked(cause error) {
 		f.server.config.Logger.Warn("writeback of mapped pages failed", "inode", f.inode, "error", cause)
 	}
 	f.unseenFailure = cause
+	f.server.failureCount.Add(1)
 	f.server.failedInodes.Store(f.inode, nil)
 	for _, handle := range f.handles {
 		handle.failure = lostStores{cause: cause, failsClose: handle.getAccessMode() == unix.O_RDWR, failsSync: true, failsUnlock: true}

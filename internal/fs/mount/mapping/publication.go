@@ -103,16 +103,8 @@ func (s *Server) PublishStores(ctx context.Context, inode uint64) error {
 	if f == nil {
 		return nil
 	}
-	if err := f.flushStores(ctx); err != nil {
+	if err := f.publishStores(ctx); err != nil {
 		return err
-	}
-	// The publication has its own timeout, which the progress of other mounts restarts.
-	if published := f.getLastPublication(); !isClosed(published) {
-		endWait := clock.BeginQueueWait(ctx, time.Now)
-		err := waitForAll(ctx, []chan struct{}{published})
-		if endWait(); err != nil {
-			return err
-		}
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -120,6 +112,20 @@ func (s *Server) PublishStores(ctx context.Context, inode uint64) error {
 		return fmt.Errorf("%w; truncate or delete the file, or accept its content with fsync", f.describeFailure(f.unseenFailure))
 	}
 	return nil
+}
+
+// publishStores returns once the earlier stores are durable and visible, or recorded as lost.
+func (f *mappedFile) publishStores(ctx context.Context) error {
+	if err := f.flushStores(ctx); err != nil {
+		return err
+	}
+	published := f.getLastPublication()
+	if isClosed(published) {
+		return nil
+	}
+	// The publication has its own timeout, which the progress of other mounts restarts.
+	defer clock.BeginQueueWait(ctx, time.Now)()
+	return waitForAll(ctx, []chan struct{}{published})
 }
 
 // MayHaveUnpublishedStores reports whether PublishStores can wait or fail for any inode.

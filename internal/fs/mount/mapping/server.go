@@ -63,6 +63,7 @@ type Server struct {
 	commitProgress progressTime
 	// failedInodes has a key for each file with mappedFile.unseenFailure.
 	failedInodes sync.Map
+	failureCount atomic.Uint64
 	// readCount counts the page reads.
 	readCount        atomic.Uint64
 	storeInterceptor atomic.Pointer[func(nodeID uint64) error]

@@ -121,7 +121,12 @@ func (g *Gate) markFilesystem(connection *fusedev.Connection) error {
 	return g.openIfCurrent(root)
 }
 
-// addMark marks the filesystem or the kernel mount of descriptor. It sends a GETATTR.
+// ExemptInode opens the gate for the inode of descriptor, and keeps that cached until the unmount. It is meant for RunIsolated.
+func (g *Gate) ExemptInode(descriptor int) error {
+	return g.addMark(descriptor, unix.FAN_MARK_INODE|unix.FAN_MARK_IGNORED_MASK|unix.FAN_MARK_IGNORED_SURV_MODIFY)
+}
+
+// addMark marks the inode, the filesystem or the kernel mount of descriptor. It sends a GETATTR.
 func (g *Gate) addMark(descriptor int, flags uint) error {
 	path := fmt.Sprintf("/proc/thread-self/fd/%d", descriptor) // fanotify_mark takes no O_PATH descriptor.
 	return os.NewSyscallError("fanotify_mark", unix.FanotifyMark(int(g.group.Fd()), unix.FAN_MARK_ADD|flags, unix.FAN_ACCESS_PERM, unix.AT_FDCWD, path))

@@ -1,0 +1,25 @@
+package mount
+
+// This file connects package syncbarrier to the server.
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/syncbarrier"
+)
+
+// addSyncBarrier sets s.syncBarrier if the mount can have stores, and returns the handler that replaces next.
+func (s *server) addSyncBarrier(next fuse.RawFileSystem) fuse.RawFileSystem {
+	if s.mappings == nil || s.connection.IsReadOnly() {
+		return next
+	}
+	s.syncBarrier = syncbarrier.New(syncbarrier.Config{
+		Connection: s.connection, Stores: s.mappings, Logger: s.logger,
+		NewContext:  func() (context.Context, context.CancelFunc) { return s.withRequestTimeout(s.ctx, smallRequestLength) },
+		WrapOwnCall: func(function func() error) func() error { return s.wrapOwnCall(&ownCall{}, function) },
+	})
+	s.background.Go(func() { s.syncBarrier.RunDeactivation(s.ctx) })
+	return s.syncBarrier.WrapHandler(next)
+}

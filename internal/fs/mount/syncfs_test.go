@@ -1,0 +1,73 @@
+package mount_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// readCommittedByte returns the byte at offset as another client sees it.
+func (f *remoteFile) readCommittedByte(t *testing.T, offset int) byte {
+	data := make([]byte, 1)
+	assert.NoError(t, getError(f.writer.ReadAt(t.Context(), data, int64(offset))))
+	return data[0]
+}
+
+// startMappedFile returns a file of length zeros, its writable mapping, and a descriptor of its directory.
+func startMappedFile(t *testing.T, length int) (file *remoteFile, mapping childMapping, directory int) {
+	requireWritableMappings(t)
+	mapper, file := startMapperProcess(t), startRemoteFileWithShortTimeout(t)
+	file.write(t, make([]byte, length), 0)
+	return file, mapper.mapForWriting(t, file.path, length), openFile(t, filepath.Dir(file.path), unix.O_RDONLY)
+}
+
+// U8
+func TestSyncfsCommitsMappedStores(t *testing.T) {
+	file, mapping, directory := startMappedFile(t, 1)
+	for value := byte(1); value <= 5; value++ {
+		mapping.storeByte(t, 0, value)
+		require.NoError(t, unix.Syncfs(directory))
+		require.Equal(t, value, file.readCommittedByte(t, 0))
+	}
+}
+
+func TestSyncfsDuringAnotherCommitsItsOwnStores(t *testing.T) {
+	file, mapping, directory := startMappedFile(t, mebibyte)
+	mapping.getInterval(mebibyte-1, 1).requireBytes(t, []byte{0})
+	mapping.storeByte(t, 0, 1)
+	committed, stored, results := newEvent(), newEvent(), make(chan error, 1)
+	file.runAfterNextCommit(t, func() {
+		committed.signal()
+		stored.wait(t, "second store")
+	})
+	go func() { results <- unix.Syncfs(directory) }()
+	committed.wait(t, "first commit")
+	mapping.storeByte(t, mebibyte-1, 2)
+	stored.signal()
+	require.NoError(t, unix.Syncfs(directory))
+	require.EqualValues(t, 2, file.readCommittedByte(t, mebibyte-1))
+	require.NoError(t, <-results)
+}
+
+func TestSyncfsReportsLostStores(t *testing.T) {
+	file, mapping, directory := startMappedFile(t, 1)
+	mapping.storeByte(t, 0, 1)
+	file.isolateAfterNextCommit(t)
+	require.ErrorIs(t, unix.Syncfs(directory), unix.EIO)
+}
+
+func TestSyncBarrierLetsUnmountedFilesystemEnd(t *testing.T) {
+	requireWritableMappings(t)
+	mapper, file := startMapperProcess(t), startRemoteFile(t)
+	file.write(t, []byte{0}, 0)
+	descriptor := mapper.openFile(t, file.path, unix.O_RDWR)
+	mapping := mapper.mapFile(t, descriptor, 1, unix.PROT_READ|unix.PROT_WRITE)
+	mapping.storeByte(t, 0, 1)
+	require.NoError(t, mapper.callFunction(nil, "call_libc", "munmap", mapping.address, mapping.length))
+	require.NoError(t, mapper.callFunction(nil, "call_libc", "close", descriptor))
+	require.NoError(t, unix.Unmount(filepath.Dir(file.path), unix.MNT_DETACH))
+	file.mount.Wait()
+}
