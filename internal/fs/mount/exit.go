@@ -17,7 +17,7 @@ func RunGuardIfRequested() {
 	fusedev.RunGuardIfRequested(fusedev.GuardTasks{
 		WatchMount: func(devices []fusedev.Device, files []*os.File) {
 			go readgate.RunWatchdog(files[:readgate.GuardFileCount])
-			pageguard.RunWatchdog(devices, files[readgate.GuardFileCount:])
+			pageguard.RunWatchdog(devices, files[readgate.GuardFileCount:], files[readgate.GuardFileCount+pageguard.FileCount:])
 		},
 		DisableCaches: func(devices []fusedev.Device, files []*os.File) {
 			pageguard.DisableCaches(devices, files[readgate.GuardFileCount:])
@@ -26,7 +26,11 @@ func RunGuardIfRequested() {
 }
 
 func (s *server) startGuard() (fusedev.Guard, error) {
-	return fusedev.StartGuard(s.listConnections(), slices.Concat(s.gate.GetGuardFiles(), s.guardedPages.GetFiles()))
+	files := slices.Concat(s.gate.GetGuardFiles(), s.guardedPages.GetFiles())
+	if s.mappings != nil {
+		files = append(files, s.mappings.GetConnection().GetHandoverFiles()...)
+	}
+	return fusedev.StartGuard(s.listConnections(), files)
 }
 
 // listConnections returns the connections in the order of pageguard.Role.

@@ -86,8 +86,7 @@ func stopWithDirtyPages(t *testing.T, server *exec.Cmd, path string) (mapping ch
 		mapping.storeByte(t, offset, expected[offset])
 	}
 	resume = stopProcess(t, server)
-	// Another process can have started the writeback of a page, after which Linux 6.12 lets the guard drop it.
-	waitUntil(t, "the guard has dropped the clean pages", func() bool { return mapping.countCachedPages(t) <= dirtyPageCount })
+	waitUntil(t, "the guard has dropped all pages", func() bool { return mapping.countCachedPages(t) == 0 })
 	return mapping, expected, resume
 }
 
@@ -98,7 +97,6 @@ func TestStoppedMountBlocksDirtyPagesAndKeepsTheirStores(t *testing.T) {
 		return
 	}
 	mapping, expected, resume := stopWithDirtyPages(t, server, mountPoint+"/file")
-	// The intervals were split because an invalidation waits at this page.
 	waitForBytes := mapping.getInterval(0, 1).startBlockedLoad(t)
 	resume()
 	require.Equal(t, expected[:1], waitForBytes())

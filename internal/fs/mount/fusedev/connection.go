@@ -41,6 +41,8 @@ type Options struct {
 	ReadaheadLength int
 	// SkipsPermissionChecks is for a detached mount, whose files no other process can open.
 	SkipsPermissionChecks bool
+	// HasHandover lets the guard answer the WRITE requests of a detached mount, which must be writebacks of up to 1 MiB (handover.go).
+	HasHandover bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -64,6 +66,8 @@ type Connection struct {
 	metrics        requestMetrics
 	retrievals     retrievalTable
 	deferredCopies deferredCopyTable
+	// handover is nil without Options.HasHandover.
+	handover *handover
 	// ended is closed when Serve finds that the kernel has ended the connection.
 	ended      chan struct{}
 	isRefusing atomic.Bool
@@ -88,6 +92,9 @@ func MountDetached(options Options) (*Connection, error) {
 	}
 	if c.device, err = getDevice(c.detachedRoot, ""); err == nil {
 		c.abortFile, err = OpenControlFile(c.device, "abort")
+	}
+	if err == nil && options.HasHandover {
+		c.handover, err = newHandover(c.detachedRoot)
 	}
 	if err != nil {
 		c.close()
@@ -176,6 +183,7 @@ func (c *Connection) close() {
 	c.isClosed = true
 	closeDevice(c.descriptor)
 	_ = c.abortFile.Close()
+	c.handover.close()
 	if c.detachedRoot >= 0 {
 		_ = unix.Close(c.detachedRoot)
 	}

@@ -58,8 +58,13 @@ func (d Device) refuseAllRequests(maxRequestLength int) {
 	for {
 		if _, err := unix.Read(d.descriptor, buffer); err == nil {
 			d.refuseRequest(getHeader(buffer))
-		} else if !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
+		} else if hasConnectionEnded(err) {
 			return
 		}
 	}
+}
+
+// hasConnectionEnded takes the error of a read of a device.
+func hasConnectionEnded(err error) bool {
+	return !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT)
 }

@@ -50,7 +50,7 @@ func TestLargeReadsInProgressAreBounded(t *testing.T) {
 			require.NoError(t, err)
 			*(*fuse.ReadIn)(unsafe.Pointer(&buffer.memory[0])) = fuse.ReadIn{InHeader: fuse.InHeader{Opcode: opcodeRead}, Size: length, ReadFlags: flags}
 			workers.Go(func() {
-				served.serveRequest(buffer, int(unsafe.Sizeof(fuse.ReadIn{})))
+				served.serveRequest(buffer, int(unsafe.Sizeof(fuse.ReadIn{})), nil)
 			})
 			synctest.Wait()
 		}

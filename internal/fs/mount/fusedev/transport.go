@@ -112,6 +112,9 @@ func newTransport(c *Connection, handler fuse.RawFileSystem, protocol fuse.Mount
 func (t *transport) serve() {
 	defer t.buffers.close()
 	t.addReader()
+	if t.connection.handover != nil {
+		t.workers.Go(t.runHandover)
+	}
 	t.runWatchdog()
 	t.workers.Wait()
 }
@@ -131,8 +134,18 @@ func (t *transport) end(cause error) {
 			t.logger.Error("cannot read FUSE requests", "error", cause)
 		}
 		close(t.ended)
+		t.connection.handover.end()
 		t.cancelRequests()
 	})
+}
+
+func (t *transport) hasEnded() bool {
+	select {
+	case <-t.ended:
+		return true
+	default:
+		return false
+	}
 }
 
 // runWatchdog adds a reader when one request has left none for watchdogInterval, and another
@@ -167,16 +180,17 @@ func (t *transport) runWorker() {
 			t.end(unix.ENODEV)
 			return
 		}
-		length, err := reader.readRequest(t, buffer.memory)
-		if err != nil {
-			buffer.release(0)
+		slot := t.connection.handover.acquireSlot()
+		length, err := reader.readRequest(t, buffer.memory, slot)
+		if err == nil {
+			if !t.serveRequest(t.buffers.shrinkBuffer(buffer, length), length, slot) {
+				return
+			}
+			continue
 		}
-		switch {
-		case errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT):
-		case err != nil:
+		t.connection.handover.endRequest(slot, getHeader(buffer.memory))
+		if buffer.release(0); hasConnectionEnded(err) {
 			t.end(err)
-			return
-		case !t.serveRequest(t.buffers.shrinkBuffer(buffer, length), length):
 			return
 		}
 	}
@@ -197,27 +211,32 @@ func (t *transport) waitForBuffer() *messageBuffer {
 	}
 }
 
-// serveRequest is called by a reader, and reports whether the worker is a reader again.
-func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool {
-	request, reply := buffer.memory[:requestLength:requestLength], buffer.memory[requestLength:]
-	header := *getHeader(request)
-	if header.Opcode == opcodeForget || header.Opcode == opcodeBatchForget {
-		// These never block, and have no reply.
+// serveAtOnce reports whether it has served request, because that never blocks.
+func (t *transport) serveAtOnce(request []byte) bool {
+	switch header := getHeader(request); {
+	case header.Opcode == opcodeForget || header.Opcode == opcodeBatchForget:
 		t.protocol.HandleRequest([][]byte{request}, nil)
-		buffer.release(requestLength)
-		return true
-	}
-	if header.Opcode == opcodeNotifyReply {
+	case header.Opcode == opcodeNotifyReply:
 		t.connection.retrievals.deliverReply(request)
-		buffer.release(requestLength)
-		return true
+	case t.connection.isRefusing.Load():
+		t.connection.refuseRequest(header)
+	default:
+		return false
 	}
-	if t.connection.isRefusing.Load() {
-		t.connection.refuseRequest(&header)
+	return true
+}
+
+// serveRequest is called by a reader, and reports whether the worker is a reader again. It frees buffer and slot.
+func (t *transport) serveRequest(buffer *messageBuffer, requestLength int, slot *requestSlot) bool {
+	request, reply := buffer.memory[:requestLength:requestLength], buffer.memory[requestLength:]
+	header, handover := *getHeader(request), t.connection.handover
+	if t.serveAtOnce(request) {
+		handover.endRequest(slot, &header)
 		buffer.release(requestLength)
 		return true
 	}
 	t.leaveReaders(header.Pid)
+	handover.waitForEntries(header.Unique)
 	t.handlerCount.Add(1)
 	startTime := time.Now()
 	limitListingLength(request)
@@ -238,6 +257,7 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 		t.runLength.Store(0)
 	}
 	t.connection.writeReply(&header, reply[:length])
+	handover.endRequest(slot, &header)
 	buffer.release(requestLength + length)
 	t.readBudget.releaseBytes(admittedBytes)
 	if readerCount := t.readerCount.Load(); readerCount >= maxReaderCount || readerCount > 0 && t.hasSoleCaller() {
@@ -264,18 +284,18 @@ type requestReader struct {
 	slowReadCount, remainingPollCount int
 }
 
-func (r *requestReader) readRequest(t *transport, buffer []byte) (int, error) {
+func (r *requestReader) readRequest(t *transport, buffer []byte, slot *requestSlot) (int, error) {
 	switch {
 	case !t.hasSoleCaller():
 		*r = requestReader{}
-		return unix.Read(t.descriptor, buffer)
+		return readRequest(t.descriptor, buffer, slot)
 	case r.remainingPollCount > 0:
 		r.remainingPollCount--
 		t.pollForRequest()
-		return unix.Read(t.descriptor, buffer)
+		return readRequest(t.descriptor, buffer, slot)
 	}
 	startTime := time.Now()
-	length, err := unix.Read(t.descriptor, buffer)
+	length, err := readRequest(t.descriptor, buffer, slot)
 	if r.slowReadCount++; time.Since(startTime) < slowReadDuration {
 		r.slowReadCount = 0
 	} else if r.slowReadCount == slowReadCount {

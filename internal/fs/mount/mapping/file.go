@@ -238,8 +238,9 @@ func (s *Server) sweepClosedFiles(ctx context.Context) {
 	}
 }
 
-// callKernel passes a new descriptor of the mapping inode to function, on an isolated thread.
+// callKernel passes a new descriptor of the mapping inode to function, on an isolated thread. Each answered writeback has then arrived.
 func (f *mappedFile) callKernel(flags int, function func(descriptor int) error) error {
+	defer f.server.connection.WaitForHandover()
 	return fusedev.RunPooled(func() error {
 		descriptor, err := f.server.connection.OpenPath(f.path, flags)
 		if err != nil {
@@ -256,5 +257,6 @@ func (f *mappedFile) dropPages(interval pagereads.Interval) {
 	f.reads.DropPages(interval, pagereads.SkipAll, s.tasks, func(offset, length int64) {
 		defer f.interruptUpdates(pagereads.Interval{Offset: offset, EndOffset: offset + length})()
 		s.connection.InvalidatePages(f.nodeID, offset, length)
+		s.connection.WaitForHandover()
 	})
 }

@@ -84,6 +84,9 @@ func (f *mappedFile) startFlush() {
 func (f *mappedFile) settleUpdates() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if len(f.pages.updatedCopies) == 0 {
+		f.guardEntry.ForgetUpdates()
+	}
 	if len(f.pages.updatedCopies) == 0 || f.isSettling {
 		return
 	}

@@ -124,7 +124,10 @@ func (h *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte
 
 // Write gets only writebacks. The handles report a failure, because the kernel would tell only msync.
 func (h *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	h.getBackingFile(input.Fh).file.writePages(h.server.config.GetCredentials(input), data, int64(input.Offset))
+	waitUntilAnswerable := h.getBackingFile(input.Fh).file.writePages(h.server.config.GetCredentials(input), data, int64(input.Offset))
+	if h.server.connection.MarkWriteQueued(&input.InHeader); input.WriteFlags&fusedev.WriteFlagAnswered == 0 {
+		waitUntilAnswerable()
+	}
 	return uint32(len(data)), fuse.OK
 }
 

@@ -205,6 +205,7 @@ func (f *mappedFile) storeBytes(offset int64, data []byte) error {
 
 // updateCopies reads interval into the copies of its pages.
 func (f *mappedFile) updateCopies(ctx context.Context, interval pagereads.Interval) (updates []*pageUpdate, _ error) {
+	f.server.connection.WaitForHandover()
 	endWait := holdCount(&f.commitWaiterCount)
 	f.commitLock.Lock()
 	endWait()
@@ -255,6 +256,13 @@ func (f *mappedFile) updateCopies(ctx context.Context, interval pagereads.Interv
 		f.pages.setFingerprint(offset, fingerprint)
 		if len(content) == page.length && bytes.Equal(content, page.data) {
 			continue
+		}
+		// A writeback that the guard has answered must precede the update, because its page can no longer be retrieved.
+		if len(updates) == 0 {
+			if f.guardEntry.RecordUpdate(offset, interval.EndOffset); f.server.connection.HasPendingHandover() {
+				f.pages.setFingerprint(offset, unknownFingerprint)
+				return nil, errInterruptedUpdate
+			}
 		}
 		update := &pageUpdate{page: page, offset: offset, formerData: bytes.Clone(page.data), formerLength: page.length}
 		if update.runs = f.pages.updateCopy(offset, content); len(update.runs) > 0 {

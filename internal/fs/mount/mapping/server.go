@@ -87,7 +87,7 @@ func Start(config Config) (*Server, error) {
 	}
 	connection, err := fusedev.MountDetached(fusedev.Options{
 		Subtype: fusedev.FilesystemSubtype + "-mappings", MaxRequestLength: maxRequestLength, ReadaheadLength: maxRequestLength,
-		SkipsPermissionChecks: true, Logger: config.Logger,
+		SkipsPermissionChecks: true, HasHandover: true, Logger: config.Logger,
 	})
 	if err != nil {
 		_ = controlDirectory.Close()

@@ -53,9 +53,9 @@ func (c *commit) overlayStores(content []byte, offset int64) bool {
 	return true
 }
 
-// writePages serves the writeback of data, whole pages at offset. munmap waits only for this reply,
+// writePages queues the writeback of data, whole pages at offset. munmap waits only for the reply,
 // so that follows the commit and its publication unless something may be waiting for the pages.
-func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset int64) {
+func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset int64) (waitUntilAnswerable func()) {
 	retrieved, committed := make(chan struct{}), make(chan struct{})
 	f.mutex.Lock()
 	data = bytes.Clone(data)
@@ -76,6 +76,11 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 	if !f.server.tasks.StartTask(finish) {
 		finish()
 	}
+	return func() { f.waitUntilAnswerable(pending, retrieved, committed) }
+}
+
+// waitUntilAnswerable takes the channels that are closed at the end of pending, and of the commits of its writeback.
+func (f *mappedFile) waitUntilAnswerable(pending *retrieval, retrieved, committed <-chan struct{}) {
 	defer holdCount(&f.server.writebackCount)()
 	isDropping := func() bool {
 		return f.runningExpiryCount.Load() > 0 || f.server.dropCount.Load() > 0 && f.server.writebackCount.Load() > maxHeldWritebackCount

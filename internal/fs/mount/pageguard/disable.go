@@ -16,7 +16,7 @@ const (
 // DisableCaches makes each later use of the inodes in files, the result of Table.GetFiles, depend on a request.
 // Every request on devices must fail meanwhile, and afterwards.
 func DisableCaches(devices []fusedev.Device, files []*os.File) {
-	records, drops := readRecords(files[0]), newDropper(devices, maxFinalThreadCount)
+	records, drops := readRecords(files[0]), newDropper(devices, nil, maxFinalThreadCount)
 	for _, dropped := range records {
 		drops.startDrop(dropped)
 	}

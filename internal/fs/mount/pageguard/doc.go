@@ -8,9 +8,9 @@
 //     access then needs a request, which fails. An orderly exit does that itself, and otherwise the guard.
 //   - While the mount is stopped or late with an expiry, RunWatchdog drops the mapped pages whose subscription has expired.
 //
-// The guard answers no request of a stopped mount, so that mount still gets every store, in an ordinary writeback.
-// An invalidation waits for that writeback while it holds the lock of its page, and so does each fault on the page.
-// The pages behind it need another invalidation, so each page that is dirty or being read takes one thread (drop.go).
+// An invalidation waits for the writeback of each dirty page. So the guard answers the writebacks of a stopped mount, and
+// hands them over through a log (writebacks.go). It also waits for each page that is being read, so the pages behind that
+// need another invalidation (drop.go). Each later fault waits for the mount.
 //
 // See journal/bugs/k15-inactive-mount-keeps-pages.md.
 package pageguard

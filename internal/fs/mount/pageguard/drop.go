@@ -1,13 +1,15 @@
 package pageguard
 
 // An invalidation takes the lock of each page in turn, and waits for the writeback of a dirty one. The kernel does not
-// say at which page it waits. So the interval of a sleeping invalidation is split, and each part gets its own, down to single pages.
+// say at which page it waits. The standby ends the writebacks, and knows most page reads, so the pages around those get new invalidations.
+// For any other cause, the interval of a sleeping invalidation is split, and each part gets its own, down to single pages.
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +32,8 @@ var pageLength = int64(os.Getpagesize())
 // dropper invalidates pages, with a bounded number of threads.
 type dropper struct {
 	devices []fusedev.Device
+	// standby may be nil.
+	standby *fusedev.Standby
 	// These are semaphores for the invalidations of one page and of several. The former
 	// cannot exhaust the latter, so other files are still dropped if too many pages are blocked.
 	pageSlots, intervalSlots chan struct{}
@@ -38,9 +42,9 @@ type dropper struct {
 
 // newDropper returns a dropper with up to maxPageThreadCount invalidations of single pages, and half as many of intervals. Each
 // of the latter can take a second thread for its checks. So it takes at most a quarter of the available threads.
-func newDropper(devices []fusedev.Device, maxPageThreadCount int) *dropper {
+func newDropper(devices []fusedev.Device, standby *fusedev.Standby, maxPageThreadCount int) *dropper {
 	pageThreadCount := max(min(maxPageThreadCount, countAvailableThreads(os.DirFS("/"))/8), 2)
-	return &dropper{devices: devices, pageSlots: make(chan struct{}, pageThreadCount), intervalSlots: make(chan struct{}, pageThreadCount/2)}
+	return &dropper{devices: devices, standby: standby, pageSlots: make(chan struct{}, pageThreadCount), intervalSlots: make(chan struct{}, pageThreadCount/2)}
 }
 
 // isIdle reports whether no invalidation is running.
@@ -81,9 +85,12 @@ func (d *dropper) invalidateInterval(dropped record, offset, endOffset int64) {
 		threadID := unix.Gettid()
 		d.running.Go(func() {
 			if waitUntilSleeping(threadID, ended) {
-				d.startParts(dropped, offset, endOffset, pageLength, ended)
+				d.splitInterval(dropped, offset, endOffset, ended)
 			}
 		})
+	}
+	if d.hasStandby(dropped) {
+		defer d.standby.Activate()()
 	}
 	d.devices[dropped.role.getDeviceIndex()].InvalidatePages(dropped.nodeID, offset, endOffset-offset)
 	close(ended)
@@ -93,18 +100,50 @@ func (d *dropper) invalidateInterval(dropped record, offset, endOffset int64) {
 	}
 }
 
-// waitUntilSleeping reports whether threadID was in an uninterruptible sleep before ended was closed.
+func (d *dropper) hasStandby(dropped record) bool {
+	return d.standby != nil && dropped.role == MappingInode
+}
+
+// splitInterval follows the sleep of an invalidation of [offset, endOffset), and is otherwise like startParts.
+func (d *dropper) splitInterval(dropped record, offset, endOffset int64, covered <-chan struct{}) {
+	var reads []fusedev.PageRequest
+	if d.hasStandby(dropped) {
+		reads = slices.DeleteFunc(d.standby.ListReads(dropped.nodeID), func(read fusedev.PageRequest) bool {
+			return read.EndOffset <= offset || read.Offset >= endOffset
+		})
+	}
+	if len(reads) == 0 {
+		d.startParts(dropped, offset, endOffset, pageLength, covered)
+		return
+	}
+	if reads[0].Offset <= offset && reads[0].EndOffset >= endOffset {
+		return
+	}
+	for _, read := range reads {
+		d.startParts(dropped, offset, read.Offset, minInitialPartLength, covered)
+		// The mount may have fetched the bytes before the expiry.
+		if !read.IsLogged {
+			d.startParts(dropped, max(offset, read.Offset), min(read.EndOffset, endOffset), minInitialPartLength, covered)
+		}
+		offset = max(offset, read.EndOffset)
+	}
+	d.startParts(dropped, offset, endOffset, minInitialPartLength, covered)
+}
+
+// waitUntilSleeping reports whether threadID was in one uninterruptible sleep at two checks, before ended was closed.
 func waitUntilSleeping(threadID int, ended <-chan struct{}) bool {
-	for {
+	for formerSwitchCounts := ""; ; {
 		select {
 		case <-ended:
 			return false
 		case <-time.After(sleepCheckInterval):
 		}
 		// A needless split is harmless.
-		status, err := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/stat", threadID))
-		if err != nil || bytes.Contains(status, []byte(") D ")) {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/status", threadID))
+		_, switchCounts, _ := strings.Cut(string(status), "voluntary_ctxt_switches:")
+		if err != nil || strings.Contains(string(status), "State:\tD") && switchCounts == formerSwitchCounts {
 			return true
 		}
+		formerSwitchCounts = switchCounts
 	}
 }

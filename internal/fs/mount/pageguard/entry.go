@@ -61,6 +61,25 @@ func (e *Entry) RecordPages(endOffset int64, isWritable bool) {
 	}
 }
 
+// RecordUpdate precedes a change of the mount's copy of pages in [offset, endOffset). The guard does not answer their writebacks until ForgetUpdates.
+func (e *Entry) RecordUpdate(offset, endOffset int64) {
+	if e != nil {
+		e.applyChange(func() {
+			if e.current.updatedEndOffset != 0 {
+				offset = min(offset, e.current.updatedOffset)
+			}
+			e.current.updatedOffset, e.current.updatedEndOffset = offset, max(endOffset, e.current.updatedEndOffset)
+		})
+	}
+}
+
+// ForgetUpdates reports that no writeback can precede an update any longer.
+func (e *Entry) ForgetUpdates() {
+	if e != nil {
+		e.applyChange(func() { e.current.updatedOffset, e.current.updatedEndOffset = 0, 0 })
+	}
+}
+
 // RecordDrop reports that the guard need not repeat a drop of all pages that the mount has begun at startTime.
 func (e *Entry) RecordDrop(startTime clock.Instant) {
 	if e != nil {

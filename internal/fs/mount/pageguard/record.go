@@ -4,6 +4,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -36,7 +37,9 @@ type record struct {
 	endOffset int64
 	// deadline is the expiry of the subscription on CLOCK_BOOTTIME, or 0 if no page can be mapped.
 	deadline time.Duration
-	role     Role
+	// The mount has recently updated pages in [updatedOffset, updatedEndOffset).
+	updatedOffset, updatedEndOffset int64
+	role                            Role
 	// isWritable reports that a direct read can have pinned a page as its buffer, whose bytes a drop loses.
 	isWritable bool
 }
@@ -46,13 +49,17 @@ const recordLength = int64(unsafe.Sizeof(record{}))
 func (r *record) getBytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordLength) }
 
 // readRecords returns the records of file that are in use.
-func readRecords(file *os.File) (records []record) {
+func readRecords(file *os.File) []record {
+	return slices.DeleteFunc(readSlots(file), func(listed record) bool { return listed.role == 0 })
+}
+
+// readSlots returns all records of file.
+func readSlots(file *os.File) (records []record) {
 	content, _ := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64)) // No read of a memfd fails.
 	for ; int64(len(content)) >= recordLength; content = content[recordLength:] {
 		var next record
-		if copy(next.getBytes(), content); next.role != 0 {
-			records = append(records, next)
-		}
+		copy(next.getBytes(), content)
+		records = append(records, next)
 	}
 	return records
 }

@@ -18,6 +18,8 @@ const (
 	heartbeatInterval = 20 * time.Millisecond
 	// heartbeatTimeout is the silence after which the guard no longer leaves an expiry to the mount.
 	heartbeatTimeout = 50 * time.Millisecond
+	// FileCount is the length of the result of GetFiles.
+	FileCount = 2
 )
 
 // Table is the mount's side of the records. It is safe for concurrent use, and its locks are leaves but for Subscription.GetExpiry.

@@ -18,8 +18,11 @@ const (
 )
 
 // RunWatchdog runs in the guard. Whenever the heartbeat of files, the result of Table.GetFiles, is overdue, it drops the expired pages.
-func RunWatchdog(devices []fusedev.Device, files []*os.File) {
+// handoverFiles are those of the connection of the mapping inodes, if there is one.
+func RunWatchdog(devices []fusedev.Device, files, handoverFiles []*os.File) {
 	table, heartbeatTimer := files[0], files[1]
+	standby := startStandby(devices, table, handoverFiles)
+	flusher := earlyFlusher{standby: standby}
 	// Dirty pages that exhaust their threads must not keep the other files cached.
 	var writableDrops, otherDrops *dropper
 	var dropped map[record]bool
@@ -32,7 +35,9 @@ func RunWatchdog(devices []fusedev.Device, files []*os.File) {
 		formerlyDropped := dropped
 		dropped = map[record]bool{}
 		var writable, others []record
-		for _, expired := range selectExpiredRecords(readRecords(table), readBootTime()) {
+		records, bootTime := readRecords(table), readBootTime()
+		flusher.watchRecords(records, bootTime)
+		for _, expired := range selectExpiredRecords(records, bootTime) {
 			switch dropped[expired] = true; {
 			case formerlyDropped[expired]:
 			case expired.isWritable:
@@ -41,17 +46,20 @@ func RunWatchdog(devices []fusedev.Device, files []*os.File) {
 				others = append(others, expired)
 			}
 		}
-		writableDrops, otherDrops = startExpiry(writableDrops, devices, writable), startExpiry(otherDrops, devices, others)
+		if len(writable) > 0 {
+			startFlush(standby) // Programs may have gone on with their stores.
+		}
+		writableDrops, otherDrops = startExpiry(writableDrops, devices, standby, writable), startExpiry(otherDrops, devices, standby, others)
 	}
 }
 
 // startExpiry drops records in the background, and returns the dropper. It replaces a nil or idle one, because the available threads change.
-func startExpiry(drops *dropper, devices []fusedev.Device, records []record) *dropper {
+func startExpiry(drops *dropper, devices []fusedev.Device, standby *fusedev.Standby, records []record) *dropper {
 	if len(records) == 0 {
 		return drops
 	}
 	if drops == nil || drops.isIdle() {
-		drops = newDropper(devices, maxBlockedPageCount)
+		drops = newDropper(devices, standby, maxBlockedPageCount)
 	}
 	go drops.expireInodes(records)
 	return drops

@@ -17,7 +17,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 def call_libc(name, *arguments):
     function = getattr(libc, name)
-    function.restype = ctypes.c_long if name in ("mmap", "pread", "pwrite", "syscall") else ctypes.c_int
+    function.restype = ctypes.c_long if name in ("memset", "mmap", "pread", "pwrite", "syscall") else ctypes.c_int
     result = function(*(ctypes.c_long(value) if isinstance(value, int) else value for value in arguments))
     if result == -1:
         raise OSError(ctypes.get_errno(), name)
@@ -49,6 +49,11 @@ def load_concurrently(address, length):
 def store_bytes(address, encoded_data):
     length = os.pwrite(scratch_descriptor, base64.b64decode(encoded_data), 0)
     return call_libc("pread", scratch_descriptor, address, length, 0)
+
+
+def fill_and_sync(address, value, length, flags):
+    call_libc("memset", address, value, length)
+    call_libc("msync", address, length, flags)
 
 
 def read_asynchronously(system_calls, descriptor, address, length):

@@ -1,0 +1,230 @@
+package fusedev
+
+// This file is the guard's side of handover.go.
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// standbyInterval separates the scans of the slots, and bounds a wait for a request.
+	standbyInterval = 2 * time.Millisecond
+	// flushIdleDuration is the time without a request that ends a flush.
+	flushIdleDuration = 20 * time.Millisecond
+)
+
+// PageRequest is a READ or WRITE request of [Offset, EndOffset) of a node.
+type PageRequest struct {
+	NodeID            uint64
+	Offset, EndOffset int64
+	// IsLogged reports that the mount has not seen the request yet.
+	IsLogged bool
+	// entryOffset is the offset of its entry in the log.
+	entryOffset int64
+}
+
+func describeRequest(request *requestSlot) PageRequest {
+	return PageRequest{NodeID: request.NodeId, Offset: int64(request.Offset), EndOffset: int64(request.Offset) + int64(request.Size)}
+}
+
+// Standby answers the writebacks of a connection in its guard process.
+type Standby struct {
+	device    Device
+	log       handoverLog
+	mayAnswer func(PageRequest) bool
+	// root is nil until the mount has answered the open of the root directory.
+	root atomic.Pointer[os.File]
+
+	// mutex guards the other fields, the end of the log and the calls of mayAnswer.
+	mutex       sync.Mutex
+	activated   sync.Cond
+	userCount   int
+	loggedReads []PageRequest
+}
+
+// NewStandby returns the inactive standby of device. files is the result of GetHandoverFiles. It answers only the writebacks for which mayAnswer is true.
+func NewStandby(device Device, files []*os.File, mayAnswer func(PageRequest) bool) (*Standby, error) {
+	s := &Standby{device: device, log: handoverLog{file: files[0], event: files[1]}, mayAnswer: mayAnswer}
+	if err := s.log.mapState(); err != nil {
+		return nil, err
+	}
+	s.activated.L = &s.mutex
+	go func() {
+		// os.Open would provoke a POLL.
+		if root, err := reopenDescriptor(int(files[2].Fd()), unix.O_RDONLY|unix.O_DIRECTORY); err == nil {
+			s.root.Store(os.NewFile(uintptr(root), "root"))
+		}
+	}()
+	go s.readRequests()
+	go s.scanSlots()
+	return s, nil
+}
+
+// Activate makes s serve the connection until each result has been called.
+func (s *Standby) Activate() (deactivate func()) {
+	addCount := func(delta int) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.userCount += delta
+		s.activated.Broadcast()
+	}
+	addCount(1)
+	return func() { addCount(-1) }
+}
+
+func (s *Standby) waitUntilActive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.userCount == 0 {
+		s.activated.Wait()
+	}
+}
+
+// FlushPages writes back the dirty pages, in large and concurrent requests. An invalidation writes back one page at a time.
+func (s *Standby) FlushPages() {
+	root := s.root.Load()
+	if root == nil {
+		return
+	}
+	defer s.Activate()()
+	initialOffset := s.log.state.endOffset.Load()
+	_ = unix.Syncfs(int(root.Fd())) // The invalidations write back what remains.
+	// That call does not wait for the replies.
+	for endOffset := int64(-1); endOffset != s.log.state.endOffset.Load(); time.Sleep(flushIdleDuration) {
+		if endOffset = s.log.state.endOffset.Load(); s.log.state.startOffset.Load() == endOffset && endOffset != initialOffset {
+			return // The mount is running.
+		}
+	}
+}
+
+// ListReads returns the unanswered READ requests of nodeID that s knows, by offset. Each holds the locks of its pages.
+func (s *Standby) ListReads(nodeID uint64) (reads []PageRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.forgetTakenReadsLocked()
+	for _, read := range s.loggedReads {
+		if read.NodeID == nodeID {
+			reads = append(reads, read)
+		}
+	}
+	for index := range s.log.state.slots {
+		if request, isFound := s.readSlot(index, opcodeRead); isFound && request.NodeId == nodeID {
+			reads = append(reads, describeRequest(&request))
+		}
+	}
+	slices.SortFunc(reads, func(a, b PageRequest) int { return int(a.Offset - b.Offset) })
+	return reads
+}
+
+func (s *Standby) forgetTakenReadsLocked() {
+	startOffset := s.log.state.startOffset.Load()
+	s.loggedReads = slices.DeleteFunc(s.loggedReads, func(read PageRequest) bool { return read.entryOffset < startOffset })
+}
+
+// readSlot returns the request in a slot, if it has opcode and is not being changed.
+func (s *Standby) readSlot(index int, opcode uint32) (request requestSlot, isFound bool) {
+	slot := &s.log.state.slots[index]
+	if atomic.LoadUint32(&slot.Opcode) != opcode {
+		return request, false
+	}
+	request = *slot
+	return request, request.Opcode == opcode && request.Unique != 0 && request.Size != 0 && request.Unique == atomic.LoadUint64(&slot.Unique)
+}
+
+// readRequests can stay in a read after the deactivation, if the mount has taken its request. It then logs one more.
+func (s *Standby) readRequests() {
+	buffer := make([]byte, smallDataLength+messageOverhead)
+	for {
+		s.waitUntilActive()
+		descriptors := []unix.PollFd{{Fd: int32(s.device.descriptor), Events: unix.POLLIN}}
+		if count, _ := unix.Poll(descriptors, int(standbyInterval.Milliseconds())); count <= 0 {
+			continue
+		}
+		if length, err := unix.Read(s.device.descriptor, buffer); err == nil {
+			s.logRequest(buffer[:length])
+		} else if hasConnectionEnded(err) {
+			return
+		}
+	}
+}
+
+func (s *Standby) logRequest(message []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	header, request := getHeader(message), (*requestSlot)(unsafe.Pointer(&message[0]))
+	isAnswered := header.Opcode == opcodeWrite && s.mayAnswer(describeRequest(request))
+	if isAnswered {
+		request.WriteFlags |= WriteFlagAnswered
+	}
+	entryOffset := s.appendEntryLocked(logEntry{requestLength: int32(len(message))}, message)
+	if isAnswered {
+		_ = s.device.AnswerWrite(request) // It fails if the mount has been faster.
+	} else if header.Opcode == opcodeRead {
+		read := describeRequest(request)
+		read.IsLogged, read.entryOffset = true, entryOffset
+		s.forgetTakenReadsLocked()
+		s.loggedReads = append(s.loggedReads, read)
+	}
+}
+
+// scanSlots answers the writebacks that the mount has read.
+func (s *Standby) scanSlots() {
+	var loggedUniques, answeredUniques [handoverSlotCount]uint64
+	for ; ; time.Sleep(standbyInterval) {
+		s.waitUntilActive()
+		for index := range handoverSlotCount {
+			request, isFound := s.readSlot(index, opcodeWrite)
+			if !isFound || request.Unique == answeredUniques[index] {
+				continue
+			}
+			s.mutex.Lock()
+			if s.mayAnswer(describeRequest(&request)) {
+				if loggedUniques[index] != request.Unique {
+					loggedUniques[index] = request.Unique
+					s.appendEntryLocked(logEntry{unique: request.Unique, slotIndex: int32(index)}, nil)
+				}
+				// The reply fails until the mount has read the whole request.
+				if s.device.AnswerWrite(&request) == nil {
+					answeredUniques[index] = request.Unique
+				}
+			}
+			s.mutex.Unlock()
+		}
+	}
+}
+
+// appendEntryLocked returns the offset of the entry. It waits for memory, because nothing else can answer a request that it has read.
+func (s *Standby) appendEntryLocked(entry logEntry, message []byte) (offset int64) {
+	offset, length := s.log.state.endOffset.Load(), entryLength+int64(len(message))
+	for {
+		if count, _ := unix.Pwritev(int(s.log.file.Fd()), [][]byte{viewBytes(&entry), message}, logOffset+offset); int64(count) == length {
+			break
+		}
+		time.Sleep(allocationRetryInterval)
+	}
+	s.log.state.endOffset.Store(offset + length)
+	s.log.wakeMount()
+	return offset
+}
+
+// AnswerWrite reports that all bytes of request have been written.
+func (d Device) AnswerWrite(request *fuse.WriteIn) error {
+	var reply struct {
+		header fuse.OutHeader
+		result fuse.WriteOut
+	}
+	reply.header, reply.result.Size = fuse.OutHeader{Length: uint32(unsafe.Sizeof(reply)), Unique: request.Unique}, request.Size
+	if _, err := unix.Write(d.descriptor, viewBytes(&reply)); err != nil {
+		return fmt.Errorf("answer WRITE %d: %w", request.Unique, err)
+	}
+	return nil
+}
