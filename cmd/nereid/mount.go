@@ -91,16 +91,18 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 		Subdirectory:    options.subdirectory,
 		Flags:           options.flags,
 		AllowSplitCalls: options.allowSplitCalls,
-		Logger:          daemon.logger,
+		OnGuardStart: func(processID int) {
+			if err := startGuardScope(ctx, processID, mountPoint); err != nil {
+				daemon.logger.Warn("the guard shares the mount's control group, so a freeze or a kill of that leaves stale pages", "error", err)
+			}
+		},
+		Logger: daemon.logger,
 	})
 	if err != nil {
 		return err
 	}
 	if err := leaveStartingSession(); err != nil {
 		return errors.Join(err, mounted.Unmount())
-	}
-	if err := startGuardScope(ctx, mounted.GetGuardProcessID(), mountPoint); err != nil {
-		daemon.logger.Warn("the guard shares the mount's control group, so a freeze or a kill of that leaves stale pages", "error", err)
 	}
 	daemon.exportMetrics(func(w metrics.Writer) {
 		mounted.WriteMetrics(w)

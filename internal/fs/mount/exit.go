@@ -25,12 +25,12 @@ func RunGuardIfRequested() {
 	})
 }
 
-func (s *server) startGuard() (fusedev.Guard, error) {
+func (s *server) startGuard(onStart func(processID int)) (*fusedev.Guard, error) {
 	files := slices.Concat(s.gate.GetGuardFiles(), s.guardedPages.GetFiles())
 	if s.mappings != nil {
 		files = append(files, s.mappings.GetConnection().GetHandoverFiles()...)
 	}
-	return fusedev.StartGuard(s.listConnections(), files)
+	return fusedev.StartGuard(s.listConnections(), files, onStart)
 }
 
 // listConnections returns the connections in the order of pageguard.Role.

@@ -33,6 +33,8 @@ type Config struct {
 	// and AIO and io_uring calls above 32 MiB. It is off by default because such reads and writes,
 	// appends included, are atomic only per request. See journal/design/synchronous-requests.md.
 	AllowSplitCalls bool
+	// OnGuardStart, which may be nil, gets the ID of each guard process. A guard that ends is replaced.
+	OnGuardStart func(processID int)
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -41,8 +43,8 @@ type Config struct {
 type Mount struct {
 	server *server
 	// done is closed once the connection has ended and every file is closed.
-	done           chan struct{}
-	guardProcessID int
+	done  chan struct{}
+	guard *fusedev.Guard
 }
 
 // Start mounts the filesystem and returns when it is usable. ctx bounds only the start.
@@ -106,16 +108,16 @@ func startMount(
 	server := newServer(config, connection, gate, kernel, rootInode)
 	server.enforcesACLs, server.guardedPages = enforcesACLs, guardedPages
 	server.background.Go(func() { guardedPages.RunHeartbeat(server.ctx) })
-	return startServing(server, server.addSnapshots(wrapHandler(server), snapshotRoot))
+	return startServing(server, server.addSnapshots(wrapHandler(server), snapshotRoot), config.OnGuardStart)
 }
 
 // startServing passes the requests of the connection of server to handler.
-func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
+func startServing(server *server, handler fuse.RawFileSystem, onGuardStart func(processID int)) (*Mount, error) {
 	connection, mount := server.connection, &Mount{server: server, done: make(chan struct{})}
 	err := server.startCaches()
 	handler = server.addSyncBarrier(handler)
-	guard, guardError := server.startGuard()
-	mount.guardProcessID = guard.ProcessID
+	guard, guardError := server.startGuard(onGuardStart)
+	mount.guard = guard
 	go func() {
 		defer close(mount.done)
 		connection.Serve(handler, server.getProtocolOptions(), server.endService, server.close)
@@ -143,7 +145,7 @@ func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 func Detach(mountPoint string) error { return fusedev.Detach(mountPoint) }
 
 // GetGuardProcessID returns the ID of the child process that drops the mount's pages if this process stops or dies.
-func (m *Mount) GetGuardProcessID() int { return m.guardProcessID }
+func (m *Mount) GetGuardProcessID() int { return m.guard.GetProcessID() }
 
 // Wait returns once the filesystem has been unmounted, by Unmount or externally.
 func (m *Mount) Wait() {

@@ -41,7 +41,7 @@ func TestGuardAbortsEveryConnectionAndThenClosesSharedFiles(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
-	guard, err := StartGuard(connections, []*os.File{writer})
+	guard, err := StartGuard(connections, []*os.File{writer}, nil)
 	require.NoError(t, errors.Join(err, writer.Close()))
 	require.True(t, connections[0].IsConnected())
 	go guard.Stop()

@@ -8,16 +8,11 @@ package fusedev
 // them from a goroutine that sends no notification, and that waits for the others only with a timeout.
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/signal"
 	"runtime"
 	"strconv"
-	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,66 +43,6 @@ type GuardTasks struct {
 	DisableCaches func(devices []Device, sharedFiles []*os.File)
 }
 
-// Guard is a running guard process.
-type Guard struct {
-	ProcessID int
-	// Stop makes it abort its connections, and waits for its end.
-	Stop func()
-}
-
-// StartGuard starts the guard of connections. The guard keeps sharedFiles open until it has aborted them all.
-// The program must begin with RunGuardIfRequested.
-func StartGuard(connections []*Connection, sharedFiles []*os.File) (Guard, error) {
-	command := exec.Command("/proc/self/exe")
-	var maxRequestLength int
-	for _, connection := range connections {
-		connection.mutex.Lock() // The end of Serve closes abortFile.
-		defer connection.mutex.Unlock()
-		if connection.isClosed {
-			return Guard{}, fmt.Errorf("start %s: %w", guardName, unix.ENOTCONN)
-		}
-		device, closeCopy, err := duplicateDevice(connection.descriptor)
-		if err != nil {
-			return Guard{}, err
-		}
-		defer closeCopy()
-		command.ExtraFiles = append(command.ExtraFiles, connection.abortFile, device)
-		maxRequestLength = max(maxRequestLength, connection.options.MaxRequestLength)
-	}
-	command.Args, command.Dir = []string{guardName, strconv.Itoa(len(connections)), strconv.Itoa(len(sharedFiles)), strconv.Itoa(maxRequestLength)}, "/"
-	command.ExtraFiles = append(command.ExtraFiles, sharedFiles...)
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	input, inputError := command.StdinPipe()
-	output, outputError := command.StdoutPipe()
-	if err := errors.Join(inputError, outputError); err != nil {
-		return Guard{}, err
-	}
-	started := make(chan error)
-	var running sync.WaitGroup
-	running.Go(func() {
-		// The guard gets its signal when the thread that has started it ends.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		if err := command.Start(); err != nil {
-			started <- err
-			return
-		}
-		_, err := output.Read(make([]byte, 1))
-		started <- err
-		if err := command.Wait(); err != nil {
-			connections[0].options.Logger.Error("the guard has ended, so a stop or a kill of this process leaves stale pages; mount again", "error", err)
-		}
-	})
-	if err := <-started; err != nil {
-		return Guard{}, fmt.Errorf("start %s: %w", guardName, err)
-	}
-	return Guard{command.Process.Pid, func() {
-		// Closing the pipe would not do, because an isolated thread can have a copy of it.
-		_, _ = input.Write([]byte{0})
-		running.Wait()
-	}}, nil
-}
-
 // guardState is the state of the guard process.
 type guardState struct {
 	abortFiles, sharedFiles []*os.File
@@ -126,8 +61,9 @@ func RunGuardIfRequested(tasks GuardTasks) {
 	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGPIPE)
 	ended := make(chan os.Signal, 1)
 	signal.Notify(ended, unix.SIGUSR1)
-	// The parent cannot set this, because the start of a program with file capabilities clears it.
-	_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGUSR1), 0, 0, 0) // Only a wrong signal fails.
+	// The parent cannot set these, because the start of a program with file capabilities clears them. SIGCONT resumes a stopped guard.
+	requestDeathSignal(unix.SIGUSR1)
+	requestDeathSignal(unix.SIGCONT)
 	// The writers of other mounts wait only briefly for the guard. Its process group has just its own threads.
 	_ = unix.Setpriority(unix.PRIO_PGRP, 0, guardNiceValue) // It needs CAP_SYS_NICE, and affects only the delay on a busy machine.
 	g.startTask(tasks.WatchMount)
@@ -140,6 +76,18 @@ func RunGuardIfRequested(tasks GuardTasks) {
 	g.endConnections(tasks)
 	runtime.KeepAlive(g)
 	unix.Exit(0)
+}
+
+// requestDeathSignal makes the kernel send signal when the parent thread ends. Each thread can request one signal.
+func requestDeathSignal(signal unix.Signal) {
+	requested := make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(signal), 0, 0, 0) // Only a wrong signal fails.
+		close(requested)
+		select {}
+	}()
+	<-requested
 }
 
 func inheritFiles(arguments []string) *guardState {

@@ -117,7 +117,7 @@ func startGatedMount(t *testing.T, mountPoint string, hasGuard bool) *gatedMount
 		serving.Wait()
 	})
 	if hasGuard {
-		guard, err := fusedev.StartGuard([]*fusedev.Connection{connection}, gate.GetGuardFiles())
+		guard, err := fusedev.StartGuard([]*fusedev.Connection{connection}, gate.GetGuardFiles(), nil)
 		require.NoError(t, err)
 		t.Cleanup(guard.Stop)
 	}
