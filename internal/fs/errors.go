@@ -37,6 +37,9 @@ func GetErrno(err error) syscall.Errno {
 	}
 }
 
+// IsPermanent reports an error with which every later call of this client fails too, as after the revocation of its credential.
+func IsPermanent(err error) bool { return kvclient.IsPermanent(err) }
+
 // isUnavailable reports an error that is not an answer of the filesystem. A commit may have taken effect.
 func isUnavailable(err error) bool {
 	return GetErrno(err) == syscall.EIO && !errors.Is(err, ErrSessionExpired)

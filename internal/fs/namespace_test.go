@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -109,6 +110,10 @@ func TestExplicitTimesAreKept(t *testing.T) {
 		assert.True(t, after.ChangeTime.After(before.ChangeTime))
 
 		clamped, err := client.SetAttributes(t.Context(), superuser, inode, fs.AttributeChanges{AccessTime: &time.Time{}, ModifyTime: new(time.Unix(1<<40, 0))})
+		require.NoError(t, err)
+		assert.Equal(t, []int{1677, 2262}, []int{clamped.AccessTime.UTC().Year(), clamped.ModifyTime.UTC().Year()})
+		extremes := fs.AttributeChanges{AccessTime: new(time.Unix(math.MinInt64, 0)), ModifyTime: new(time.Unix(math.MaxInt64, 0))}
+		clamped, err = client.SetAttributes(t.Context(), superuser, inode, extremes)
 		require.NoError(t, err)
 		assert.Equal(t, []int{1677, 2262}, []int{clamped.AccessTime.UTC().Year(), clamped.ModifyTime.UTC().Year()})
 	})

@@ -183,6 +183,8 @@ func appendTimeChange(changes []*wire.FieldChange, fieldIndex uint32, value *tim
 		return append(changes, kvclient.SetFieldToTimestamp(fieldIndex))
 	case value == nil:
 		return changes
+	case value.Unix() >= 0 && value.Before(time.Unix(0, 0)): // time.Unix has overflowed, which the method Unix undoes.
+		return append(changes, kvclient.SetField(fieldIndex, math.MaxInt64))
 	case value.Before(time.Unix(0, math.MinInt64)):
 		return append(changes, kvclient.SetField(fieldIndex, math.MinInt64))
 	case value.After(time.Unix(0, math.MaxInt64)):

@@ -10,6 +10,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+"github.com/nereidfs/nereid/internal/fs"
 )
 
 // flagIoctl describes a command whose argument begins with 32 bits of flags.
@@ -72,4 +74,12 @@ func (s *server) setImmutable(ctx context.Context, header *fuse.InHeader, target
 		return err
 	}
 	return s.fileSystem.SetImmutable(ctx, getUncheckedCredentials(header), target.Inode, isImmutable)
+}
+
+// checkWriteAccess fails the GETATTR with which access(2) tests W_OK of an immutable inode. FUSE cannot give the flag to the kernel.
+func (s *server) checkWriteAccess(header *fuse.InHeader, attributes *fs.Attributes) error {
+	if attributes.IsImmutable && s.inspector.IsCheckingWriteAccess(header.Pid, attributes.IsDirectory()) {
+		return fmt.Errorf("inode %#x is immutable: %w", attributes.Inode, unix.EPERM)
+	}
+	return nil
 }

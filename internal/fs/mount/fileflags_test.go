@@ -41,6 +41,30 @@ func TestChattrProtectsATreeOnEveryMount(t *testing.T) {
 	})
 }
 
+func TestAccessDeniesWritesToImmutableInodes(t *testing.T) {
+	requireKernelStacks(t)
+	runOnMounts(t, func(mounts mountPair) {
+		directory, remoteDirectory := mounts.getPaths("directory")
+		require.NoError(t, os.Mkdir(directory, 0o755))
+		writeFile(t, directory+"/immutable", nil)
+		writeFile(t, directory+"/writable", nil)
+		runChattr(t, "+i", directory, directory+"/immutable")
+		for _, checkAccess := range []func(path string, mode uint32) error{
+			unix.Access,
+			func(path string, mode uint32) error { return unix.Faccessat2(unix.AT_FDCWD, path, mode, unix.AT_EACCESS) },
+		} {
+			for _, path := range []string{remoteDirectory, remoteDirectory + "/.", remoteDirectory + "/immutable"} {
+				assert.ErrorIs(t, checkAccess(path, unix.R_OK|unix.W_OK), unix.EPERM, path)
+				assert.NoError(t, checkAccess(path, unix.R_OK), path)
+			}
+			assert.NoError(t, checkAccess(remoteDirectory+"/writable", unix.W_OK))
+			assert.NoError(t, checkAccess(remoteDirectory+"/..", unix.W_OK))
+		}
+		runChattr(t, "-i", directory, directory+"/immutable")
+		assert.NoError(t, unix.Access(remoteDirectory+"/immutable", unix.W_OK))
+	})
+}
+
 func TestImmutableFlagChangesWhileItsFileIsOpenAndMapped(t *testing.T) {
 	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {

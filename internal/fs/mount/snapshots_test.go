@@ -207,3 +207,19 @@ func TestHandlesOfDeletedSnapshotAreStale(t *testing.T) {
 		})
 	})
 }
+
+// A closed client fails as one whose credential is revoked.
+func TestMountWithoutAccessDropsSnapshotPages(t *testing.T) {
+	requireFUSE(t)
+	cluster, mountPoint := testcluster.Start(t, testcluster.Config{NodeCount: 3, RunsMaintenance: true}), createMountPoint(t)
+	client := cluster.StartClient()
+	fileSystem := openFileSystemOn(t, client)
+	startMount(t, fileSystem, mountPoint)
+	writeFile(t, mountPoint+"/file", []byte("content"))
+	_, err := namedsnapshot.NewCatalog(client.KV).Create(t.Context(), "first")
+	require.NoError(t, err)
+	file := openFile(t, mountPoint+"/.snapshots/first/file", unix.O_RDONLY)
+	require.Equal(t, "content", string(readAt(t, file, len("content"), 0)))
+	client.RPC.Close()
+	waitUntil(t, "the cached pages are dropped", func() bool { return errors.Is(getError(unix.Pread(file, make([]byte, 1), 0)), unix.EIO) })
+}

@@ -42,7 +42,7 @@ func (r *retryState) wait(ctx context.Context) error {
 	switch { // Every node would repeat these answers.
 	case errors.Is(r.lastError, ErrReadOnly):
 		return r.lastError
-	case isPermanent(r.lastError):
+	case IsPermanent(r.lastError):
 		return fmt.Errorf("%w: %w", ErrUnavailable, r.lastError)
 	}
 	r.attemptCount++

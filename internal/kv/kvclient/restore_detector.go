@@ -17,8 +17,8 @@ import (
 // The client's caches, open files and inode numbers belong to a state that no longer exists.
 var ErrStateLost = rpc.ErrStateLost
 
-// isPermanent reports an error with which every later call fails too.
-func isPermanent(err error) bool {
+// IsPermanent reports an error with which every later call fails too.
+func IsPermanent(err error) bool {
 	return errors.Is(err, rpc.ErrRevoked) || errors.Is(err, rpc.ErrClosed) || errors.Is(err, ErrStateLost)
 }
 

@@ -90,7 +90,7 @@ func (c *Client) SettleInBackground(transaction *wire.Transaction) {
 		if err == nil {
 			write.end()
 			markSettled()
-		} else if isPermanent(err) {
+		} else if IsPermanent(err) {
 			markSettled() // The waiting calls can only fail, as can every later one. The keys stay uncached.
 		}
 	})
@@ -102,7 +102,7 @@ func (c *Client) WaitUntilSettled(ctx context.Context, anchorGroup uint64, id *w
 		if err := retry.wait(ctx); err != nil {
 			return nil, err
 		}
-		if outcome, err := c.Settle(ctx, anchorGroup, id, false); err == nil || isPermanent(err) {
+		if outcome, err := c.Settle(ctx, anchorGroup, id, false); err == nil || IsPermanent(err) {
 			return outcome, err
 		}
 	}

@@ -3,6 +3,7 @@ package caller
 import "golang.org/x/sys/unix"
 
 const (
+	systemCallAccess = unix.SYS_ACCESS
 	systemCallOpen   = unix.SYS_OPEN
 	systemCallRename = unix.SYS_RENAME
 	systemCallStat   = unix.SYS_STAT

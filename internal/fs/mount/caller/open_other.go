@@ -8,6 +8,7 @@ const (
 	systemCallRename = -3
 	systemCallStat   = -4
 	systemCallLstat  = -5
+	systemCallAccess = -6
 )
 
 var legacyPermissionOnlyCalls, legacyUncheckedTargetCalls, legacyOtherPathCalls []int64

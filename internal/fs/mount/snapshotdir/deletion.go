@@ -31,6 +31,7 @@ func (s *Server) RunSweeps(ctx context.Context) {
 }
 
 // dropDeletedPages makes the next read of each open file of a deleted snapshot a request, which fails.
+// A mount that has lost its access to the cluster, as by a revocation, treats every snapshot so.
 func (s *Server) dropDeletedPages(ctx context.Context) {
 	openNodesByTimestamp := map[int64][]*node{}
 	for _, stored := range s.handles.Range {
@@ -40,7 +41,7 @@ func (s *Server) dropDeletedPages(ctx context.Context) {
 		}
 	}
 	for _, openNodes := range openNodesByTimestamp {
-		if fs.GetErrno(openNodes[0].checkSnapshot(ctx)) != syscall.ESTALE {
+		if err := openNodes[0].checkSnapshot(ctx); fs.GetErrno(err) != syscall.ESTALE && !fs.IsPermanent(err) {
 			continue
 		}
 		for _, openNode := range openNodes {
