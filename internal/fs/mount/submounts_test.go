@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -136,6 +137,27 @@ func TestBindMountsSurviveSeveralRemoteChanges(t *testing.T) {
 			}
 		}
 	}
+}
+
+// T420
+func TestMoveOfBindMountReplacesItsFormerParentAtOnce(t *testing.T) {
+	const maxLookupCount = 20
+	mounts, scheduler := startScheduledPair(t)
+	bindMarker(t, mounts[0]+"/parent/child/mounted", "content")
+	require.NoError(t, errors.Join(unix.Rename(mounts[1]+"/parent/child", mounts[1]+"/child"), unix.Rename(mounts[1]+"/child", mounts[1]+"/parent")))
+	var lookupCount atomic.Int64
+	scheduler.afterLookup.Store(new(func(name string) {
+		if name == "parent" {
+			lookupCount.Add(1)
+		}
+	}))
+	_ = unix.Access(mounts[0]+"/parent", unix.F_OK) // It starts the move, and can fail with EINTR.
+	waitUntil(t, "the move has ended or repeats", func() bool {
+		moved, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(mounts[0] + "/parent/mounted"))
+		return err == nil && len(moved) > 0 || lookupCount.Load() > maxLookupCount
+	})
+	require.LessOrEqual(t, lookupCount.Load(), int64(maxLookupCount))
+	requireContent(t, mounts[0]+"/parent/mounted/marker", []byte("content"))
 }
 
 func TestLateRevalidationKeepsBindMountOfRemotelyRenamedDirectory(t *testing.T) {

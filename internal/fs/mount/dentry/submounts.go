@@ -100,7 +100,12 @@ func (k *submountKeeper) findDepartedDirectory(name nodeName, bound *Node) (depa
 	if departed == nil || !departed.IsDirectory() || departed.move.Load() != nil || k.findSubmountDirectory(departed.Inode) != departed {
 		return nil, false
 	}
-	return departed, k.listSubmountEntries()[name] == departed
+	entries := k.listSubmountEntries()
+	// No search removes a directory during a move, which may have taken its last mount and need its name.
+	if k.Nodes.findBinding(name) == departed && !slices.Contains(slices.Collect(maps.Values(entries)), departed) && !k.isBelowPlaceholder(departed) {
+		return nil, false
+	}
+	return departed, entries[name] == departed
 }
 
 // findSubmountDirectory returns the node of inode if there is a mount on it or below it, and otherwise nil.
