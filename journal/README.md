@@ -398,7 +398,10 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t236-signal-does-not-end-lock-call](bugs/t236-signal-does-not-end-lock-call.md) | T236: in an outage, no signal ends a lock call |  |
 | [t237-open-without-largefile](bugs/t237-open-without-largefile.md) | T237: a 32-bit `open` without `O_LARGEFILE` gave `EIO` for small files |  |
 | [t238-new-mask-on-earlier-mount](bugs/t238-new-mask-on-earlier-mount.md) | T238: a `setfacl` opened a private directory to its group, on a mount from before `acl enable` |  |
-| [t239-revoked-mount-reads-snapshot](bugs/t239-revoked-mount-reads-snapshot.md) | T239: a revoked mount keeps serving an open snapshot file |  |
+| [t420-former-parent-blocks-move](bugs/t420-former-parent-blocks-move.md) | T420: the former parent of a moved bind mount gave `EINTR` for 30 s |  |
+| [t421-largest-time-becomes-smallest](bugs/t421-largest-time-becomes-smallest.md) | T421: a time of 2^63 - 1 seconds was stored as the year 1677 |  |
+| [t422-access-ignores-immutable-flag](bugs/t422-access-ignores-immutable-flag.md) | T422: `access` granted `W_OK` of an immutable inode |  |
+| [t239-revoked-mount-reads-snapshot](bugs/t239-revoked-mount-reads-snapshot.md) | T239: a revoked mount kept serving an open snapshot file |  |
 | [t240-go-client-listings](bugs/t240-go-client-listings.md) | T240: two wrong answers in the listings of the Go client |  |
 | [t241-recovery-creates-snapshot-again](bugs/t241-recovery-creates-snapshot-again.md) | T241: after `node recover`, an acknowledged snapshot had later contents |  |
 | [t242-clone-credential-writes-original](bugs/t242-clone-credential-writes-original.md) | T242: a credential that a clone issues has access to the original |  |

@@ -1,9 +1,9 @@
-# T239: a revoked mount keeps serving an open snapshot file
+# T239: a revoked mount kept serving an open snapshot file
 
-**Open.** Found by an independent test. 40 s after `credential revoke`, `pread` of an open file below `.snapshots` still returned the bytes that it had read before. A live file gives `EIO`. Only cached pages were tried.
+**Found by** an independent test. 40 s after `credential revoke`, `pread` of an open file below `.snapshots` still returned the bytes that it had read before. A live file gives `EIO`.
 
-**Cause,** as the tester read it. Snapshot files use the page cache, and `dropDeletedPages` (`fs/mount/snapshotdir/deletion.go`) drops their pages only for `ESTALE`.
+**Cause.** Snapshot files use the page cache, and `dropDeletedPages` (`fs/mount/snapshotdir/deletion.go`) dropped their pages only for `ESTALE`.
 
-**No fix has been tried.** Candidates: drop them at a revocation too.
+**Fix.** It drops them after every permanent error of the client, which includes a restored cluster. They stay readable until the next sweep.
 
-**Expected failure.** `revoked_mount_reads_snapshot.py`.
+**Tests.** `TestMountWithoutAccessDropsSnapshotPages`, and `revoked_mount_reads_snapshot.py`, which now gets `EIO`.

@@ -24,7 +24,6 @@ var bugIDs = map[string]string{
 	"closed_file_refuses_flock":        "U50",
 	"copy_after_outage_fails":          "T223",
 	"deadlock_across_two_mounts":       "T235",
-	"revoked_mount_reads_snapshot":     "T239",
 	"clone_credential_writes_original": "T242",
 }
 
@@ -49,6 +48,7 @@ var intermittentBugIDs = map[string]string{
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
 var fixedBugIDs = map[string]string{
+	"revoked_mount_reads_snapshot":                    "T239",
 	"quota_limit_bypassed":                            "U33",
 	"quota_limit_bypassed TRIGGER=append":             "U33",
 	"quota_limit_bypassed TRIGGER=truncate":           "U33",

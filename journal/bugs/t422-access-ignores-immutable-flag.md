@@ -1,0 +1,13 @@
+# T422: `access` granted `W_OK` of an immutable inode
+
+**Found by** an independent test. ext4 gives `EPERM`.
+
+**Cause.** The kernel checks permissions itself, and FUSE has no way to give it the flag.
+
+**Fix** (`checkWriteAccess`). The `GETATTR` that precedes the check fails if its caller is in `access` with `W_OK`. For a directory, the kernel's stack tells that check from a search in the path.
+
+**What remains.** The call still succeeds for a caller that is not inspectable, and in a 32-bit program unless it uses `faccessat2`. For a directory it needs kernel stacks, and so `CAP_SYS_ADMIN`.
+
+**Cost.** One read of `/proc` for each `GETATTR` of an immutable inode.
+
+**Test.** `TestAccessDeniesWritesToImmutableInodes`.
