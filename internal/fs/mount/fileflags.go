@@ -11,7 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
 // flagIoctl describes a command whose argument begins with 32 bits of flags.

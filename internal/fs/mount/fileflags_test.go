@@ -51,7 +51,9 @@ func TestAccessDeniesWritesToImmutableInodes(t *testing.T) {
 		runChattr(t, "+i", directory, directory+"/immutable")
 		for _, checkAccess := range []func(path string, mode uint32) error{
 			unix.Access,
-			func(path string, mode uint32) error { return unix.Faccessat2(unix.AT_FDCWD, path, mode, unix.AT_EACCESS) },
+			func(path string, mode uint32) error {
+				return unix.Faccessat2(unix.AT_FDCWD, path, mode, unix.AT_EACCESS)
+			},
 		} {
 			for _, path := range []string{remoteDirectory, remoteDirectory + "/.", remoteDirectory + "/immutable"} {
 				assert.ErrorIs(t, checkAccess(path, unix.R_OK|unix.W_OK), unix.EPERM, path)
