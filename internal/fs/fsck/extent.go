@@ -19,6 +19,8 @@ import (
 func (c *checker) checkExtents(ctx context.Context, group groupSummary, intervals *errgroup.Group) error {
 	var extentCount, coveredBytes, inlineBytes, inlineCount, endOffset int64
 	var sources sourceSet
+	// A named snapshot retains no chunks of a file without a name.
+	hasChunks := c.snapshot != nil || group.stat.GetField(schema.StatFieldLinkCount) > 0
 	if group.extentCount > 0 {
 		scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: scanPageSize, OmitsData: true}
 		for page, err := range content.ScanExtents(ctx, c.read, group.inode, scan) {
@@ -32,6 +34,9 @@ func (c *checker) checkExtents(ctx context.Context, group groupSummary, interval
 				extentCount, coveredBytes, endOffset = extentCount+1, coveredBytes+extent.Length, extent.GetEndOffset()
 				if extent.SourceId == 0 {
 					inlineBytes, inlineCount = inlineBytes+extent.Length, inlineCount+1
+					continue
+				}
+				if !hasChunks {
 					continue
 				}
 				if extent.IsLost() {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -54,5 +55,32 @@ func TestLostChunkIsReportedInEachSnapshot(t *testing.T) {
 		require.Len(t, problems, 2)
 		require.Regexp(t, `^in snapshot "newer": unreadable bytes: "/(alias|outer/large)"`, problems[0].String())
 		require.Equal(t, "older", problems[1].Snapshot)
+	})
+}
+
+func TestSnapshotRetainsNoChunksOfAFileThatItDoesNotName(t *testing.T) {
+	runWithFixture(t, testcluster.Config{RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		ctx, catalog := t.Context(), namedsnapshot.NewCatalog(f.kv)
+		before, err := catalog.Create(ctx, "before")
+		require.NoError(t, err)
+		require.NoError(t, f.fileSystem.Unlink(ctx, superuser, f.outer, "large"))
+		require.NoError(t, f.fileSystem.Unlink(ctx, superuser, fs.RootInode, "alias"))
+		_, err = catalog.Create(ctx, "after")
+		require.NoError(t, err)
+		var retention *wire.Retention
+		f.cluster.WaitUntil("the garbage record is retained", func() bool {
+			retention = f.findRow(f.large, schema.GarbageRecordPrefix()).Value.Retention
+			return retention != nil
+		})
+		require.Equal(t, before.Timestamp, retention.SnapshotTimestamp)
+		report := f.runCheck()
+		require.Empty(t, report.Problems)
+		require.EqualValues(t, largeFileSize, report.VerifiedBytes)
+
+		require.NoError(t, catalog.Delete(ctx, "before"))
+		f.cluster.WaitUntil("the chunks are deleted", func() bool {
+			return kvclient.VisitGroups(ctx, f.kv.Read, wire.FirstDataGroup, math.MaxUint64, 100, func(*wire.Row) error { return assert.AnError }) == nil
+		})
+		require.Empty(t, f.runCheck().Problems)
 	})
 }

@@ -28,15 +28,15 @@ func (c *Collector) collectGarbage(ctx context.Context, inode uint64, rows []*wi
 		if err := record.UnmarshalVT(row.Value.Data); err != nil {
 			return fmt.Errorf("decode garbage record %x: %w", row.Key, err)
 		}
-		snapshotTimestamp, isKnown := findPrecedingSnapshot(snapshots, record.FirstTimestamp)
+		snapshotTimestamps, isKnown := listPrecedingSnapshots(snapshots, record.FirstTimestamp)
 		if !isKnown || record.FirstTimestamp > oldestViewTimestamp {
 			continue
 		}
 		garbage.SparseExtents = append(garbage.SparseExtents, record.SparseExtents...)
 		change := kvclient.Delete(row.Group, row.Key)
-		if snapshotTimestamp == 0 {
+		if len(snapshotTimestamps) == 0 {
 			garbage.DeadExtents = append(garbage.DeadExtents, record.DeadExtents...)
-		} else if change, err = c.retainIntents(ctx, row, record, snapshotTimestamp); err != nil {
+		} else if change, err = c.retainIntents(ctx, row, record, snapshotTimestamps); err != nil {
 			return err
 		}
 		recordChanges = append(recordChanges, change.WithGuards(kvclient.IsUnchanged(row.Value)))

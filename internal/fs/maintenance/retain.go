@@ -4,28 +4,40 @@ import (
 	"context"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// findPrecedingSnapshot returns the timestamp of the newest named snapshot below recordTimestamp, or 0. That
-// snapshot retains every intent of the record that an older one names. isKnown is false while a creation may change the result.
-func findPrecedingSnapshot(snapshots *wire.SnapshotTimestamps, recordTimestamp int64) (timestamp int64, isKnown bool) {
+// listPrecedingSnapshots returns the timestamps of the named snapshots below recordTimestamp,
+// in ascending order. isKnown is false while a creation may change the result.
+func listPrecedingSnapshots(snapshots *wire.SnapshotTimestamps, recordTimestamp int64) (timestamps []int64, isKnown bool) {
 	if pending := snapshots.GetPendingTimestamp(); pending != 0 && pending < recordTimestamp {
-		return 0, false
+		return nil, false
 	}
-	if index, _ := slices.BinarySearch(snapshots.GetTimestamps(), recordTimestamp); index > 0 {
-		timestamp = snapshots.Timestamps[index-1]
-	}
-	return timestamp, true
+	index, _ := slices.BinarySearch(snapshots.GetTimestamps(), recordTimestamp)
+	return snapshots.GetTimestamps()[:index], true
 }
 
-// retainIntents deletes the dead intents of record that are newer than snapshotTimestamp. It returns the
-// operation that moves row to the retained index, or that deletes row if no intent remains.
-func (c *Collector) retainIntents(ctx context.Context, row *wire.Row, record *wire.GarbageRecord, snapshotTimestamp int64) (*wire.Operation, error) {
-	retention := &wire.Retention{SnapshotTimestamp: snapshotTimestamp}
+// mayHaveName returns false only if inode has no name in the snapshot, which then cannot open it.
+func (c *Collector) mayHaveName(ctx context.Context, inode uint64, snapshotTimestamp int64) bool {
+	results, err := kvclient.NewNamedSnapshotReader(c.kv, snapshotTimestamp)(ctx, kvclient.ReadKey(inode, schema.StatKey()))
+	return err != nil || results[0].Value.GetField(schema.StatFieldLinkCount) > 0
+}
+
+// retainIntents finds the newest of snapshotTimestamps in which the file has a name. That snapshot retains every intent of record that
+// an older one names. It deletes the newer intents, and returns the operation that moves row to the retained index, or deletes it if none remains.
+func (c *Collector) retainIntents(ctx context.Context, row *wire.Row, record *wire.GarbageRecord, snapshotTimestamps []int64) (*wire.Operation, error) {
+	retention := &wire.Retention{}
 	err := c.store.DeleteIntentsExcept(ctx, row.Group, record.DeadExtents, func(intent *wire.Extent, timestamp int64) bool {
-		isRetained := timestamp <= snapshotTimestamp
+		// Only a snapshot that is not older than an intent needs a read.
+		for retention.SnapshotTimestamp == 0 && len(snapshotTimestamps) > 0 && timestamp <= snapshotTimestamps[len(snapshotTimestamps)-1] {
+			newest := snapshotTimestamps[len(snapshotTimestamps)-1]
+			if snapshotTimestamps = snapshotTimestamps[:len(snapshotTimestamps)-1]; c.mayHaveName(ctx, row.Group, newest) {
+				retention.SnapshotTimestamp = newest
+			}
+		}
+		isRetained := retention.SnapshotTimestamp != 0 && timestamp <= retention.SnapshotTimestamp
 		if isRetained {
 			retention.ByteCount += intent.Length
 		}

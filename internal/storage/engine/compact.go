@@ -22,6 +22,9 @@ const (
 	statisticsTimeout      = 5 * time.Second
 )
 
+// ErrStatisticsIncomplete means that the known tables have too little garbage, and that others kept appearing.
+var ErrStatisticsIncomplete = fmt.Errorf("the statistics of the tables are incomplete after %v", statisticsTimeout)
+
 // Flush writes the memtables to tables.
 func (e *Engine) Flush() error {
 	return e.db.Flush()
@@ -32,10 +35,20 @@ func (e *Engine) Compact(ctx context.Context, span Span) error {
 	return e.db.Compact(ctx, span.Start, span.End, false)
 }
 
-// CompactDeletions flushes the memtable and, if the tables hold enough deleted
-// data, rewrites them. It advances one table at a time, because a compaction
-// frees its input only when it ends.
+// Garbage describes the tables of the engine.
+type Garbage struct {
+	// GarbageBytes is an estimate of the part of TableBytes that a compaction would free.
+	GarbageBytes, TableBytes uint64
+}
+
+// CompactDeletions flushes the memtable and, if the tables hold enough deleted data, rewrites them.
 func (e *Engine) CompactDeletions(ctx context.Context) error {
+	return e.CompactDeletionsIf(ctx, func(Garbage) bool { return true })
+}
+
+// CompactDeletionsIf is CompactDeletions that also needs the consent of isWorthwhile. It
+// advances one table at a time, because a compaction frees its input only when it ends.
+func (e *Engine) CompactDeletionsIf(ctx context.Context, isWorthwhile func(Garbage) bool) error {
 	flushed, err := e.db.AsyncFlush()
 	if err != nil {
 		return err
@@ -45,7 +58,7 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-	if hasGarbage, err := e.hasEnoughGarbage(ctx); !hasGarbage {
+	if hasGarbage, err := e.hasEnoughGarbage(ctx, isWorthwhile); !hasGarbage {
 		return err
 	}
 	levels, err := e.db.SSTables()
@@ -71,7 +84,7 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 
 // hasEnoughGarbage waits for the statistics that it needs. Pebble computes them in the
 // background after each flush and compaction, and until then a table appears to have no garbage.
-func (e *Engine) hasEnoughGarbage(ctx context.Context) (bool, error) {
+func (e *Engine) hasEnoughGarbage(ctx context.Context, isWorthwhile func(Garbage) bool) (bool, error) {
 	maxGarbageBytes := uint64(max(e.GetFreeBytes()/freeGarbageDivisor, e.options.TargetFileSizes[0]))
 	for deadline := time.Now().Add(statisticsTimeout); time.Now().Before(deadline); {
 		levels, err := e.db.SSTables()
@@ -85,11 +98,12 @@ func (e *Engine) hasEnoughGarbage(ctx context.Context) (bool, error) {
 			tableBytes += table.Size
 			isComplete = isComplete && table.TableStats != pebble.SSTableInfo{}.TableStats
 		}
-		if isEnough := garbageBytes > min(tableBytes/minGarbageDivisor, maxGarbageBytes); isEnough || isComplete || !clock.Sleep(ctx, statisticsPollInterval) {
+		isEnough := garbageBytes > min(tableBytes/minGarbageDivisor, maxGarbageBytes) && isWorthwhile(Garbage{garbageBytes, tableBytes})
+		if isEnough || isComplete || !clock.Sleep(ctx, statisticsPollInterval) {
 			return isEnough, nil
 		}
 	}
-	return false, fmt.Errorf("the statistics of the tables are incomplete after %v", statisticsTimeout)
+	return false, ErrStatisticsIncomplete
 }
 
 // RemoveSpareSegments frees the log files that only a later burst of writes would reuse.
