@@ -446,7 +446,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u27-recovery-loses-settings](bugs/u27-recovery-loses-settings.md) | U27: after `node recover`, a quota limited nothing, or ACLs were off |  |
 | [u28-way-back-from-upgrade](bugs/u28-way-back-from-upgrade.md) | U28: the way back from an upgrade failed |  |
 | [u29-backups-that-did-not-start](bugs/u29-backups-that-did-not-start.md) | U29: two complete backups that did not start |  |
-| [u30-space-does-not-return](bugs/u30-space-does-not-return.md) | U30: the space of deleted files does not return |  |
+| [u30-space-does-not-return](bugs/u30-space-does-not-return.md) | U30: the space of deleted files did not return |  |
 | [u31-failed-starts-grow-log](bugs/u31-failed-starts-grow-log.md) | U31: each failed start added 16 MiB of log |  |
 | [u32-retire-ca-cuts-off-mount](bugs/u32-retire-ca-cuts-off-mount.md) | U32: `retire-ca` cuts off a running mount |  |
 | [u33-transactions-exceed-quota](bugs/u33-transactions-exceed-quota.md) | U33: transactions exceeded a byte quota |  |
