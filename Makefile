@@ -1,6 +1,6 @@
 TOOLS := bin/tools
 
-.PHONY: race build package test test-kernel lint generate demo bench soak simulate replay planted-bugs known-bugs
+.PHONY: race build package test test-kernel lint generate demo bench soak simulate simulate-classes replay planted-bugs known-bugs
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/nereid ./cmd/nereid
@@ -49,6 +49,12 @@ SIMULATE := go run ./internal/verify/simulation/simulate
 
 simulate:
 	$(SIMULATE) -seed $(SEED) -count $(SEED_COUNT) $(SIMULATE_FLAGS)
+
+# Runs the seeds of CI: ordinary ones, with snapshots, also with merges, with slow nodes, and with all three.
+simulate-classes:
+	@status=0; for class in 1:2000 500000000:200 750000000:100 1000000000:100 1750000000:50; do \
+		$(SIMULATE) -seed $${class%:*} -count $${class#*:} $(SIMULATE_FLAGS) || status=1; \
+	done; exit $$status
 
 replay:
 	$(SIMULATE) -seed $(SEED) -replay $(SIMULATE_FLAGS)

@@ -458,6 +458,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u39-transactions-exhaust-memory](bugs/u39-transactions-exhaust-memory.md) | U39: open transactions take the memory of a mount without a limit |  |
 | [u40-waits-behind-other-requests](bugs/u40-waits-behind-other-requests.md) | U40: requests that time out or expire behind other requests |  |
 | [u41-leader-failure-stalls-writer](bugs/u41-leader-failure-stalls-writer.md) | U41: the failure of a hot file's leader stalls a write for over 2 s |  |
+| [u42-simulation-accepts-any-error](bugs/u42-simulation-accepts-any-error.md) | U42, U43: the simulation accepted any `EIO`, and CI ran a varying number of seeds |  |
 | [u47-outdated-format-fixture](bugs/u47-outdated-format-fixture.md) | U47: the fixture of format 4 was not written by its release |  |
 | [u49-wal-reader-on-second-mount](bugs/u49-wal-reader-on-second-mount.md) | U49: a reader of a SQLite WAL database on a second mount saw half of a transaction |  |
 | [u50-closed-file-stays-locked](bugs/u50-closed-file-stays-locked.md) | U50: a closed file is still locked for another mount |  |

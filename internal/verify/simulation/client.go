@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -68,6 +67,8 @@ type client struct {
 	// expectedExpiryCount is the number that would justify what the client has seen, and expiryEvidence says what that was.
 	expectedExpiryCount int
 	expiryEvidence      error
+	// lastOutageTime is when the client was last paused, or lacked the majority of a range. It is zero if it never did.
+	lastOutageTime time.Time
 }
 
 // expiryCounter is a slog.Handler that notices the warning with which a filesystem replaces its session.
@@ -214,16 +215,4 @@ func (c *client) makeInode(credentials fs.Credentials, parent uint64, name strin
 		return c.fileSystem.MakeDirectory(c.ctx, credentials, parent, name, 0o777)
 	}
 	return c.fileSystem.MakeNode(c.ctx, credentials, parent, name, 0o666, 0)
-}
-
-// checkError reports a violation unless err is nil, or is an EIO or an ENOSPC that the faults justify.
-func (s *simulation) checkError(c *client, call any, err error) {
-	switch {
-	case err == nil:
-	case fs.GetErrno(err) == syscall.ENOSPC && slices.Contains(s.scenario.Faults, fullDiskFault.name):
-	case fs.GetErrno(err) != syscall.EIO:
-		s.reportViolation("error codes", "%s: %v failed: %v", c.Name, call, err)
-	case !s.scenario.permitsErrors():
-		s.reportViolation("availability", "%s: %v failed without a fault: %v", c.Name, call, err)
-	}
 }

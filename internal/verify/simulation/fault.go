@@ -193,7 +193,7 @@ func (f *faultInjector) resetConnections() {
 // stallGoroutines delays random goroutines of all processes, as an overloaded machine does.
 func (f *faultInjector) stallGoroutines() {
 	period := drawElement[uint64](300, 3000)
-	f.runOutage(func() {
+	f.runGeneralOutage(func() {
 		f.simulation.recordEvent("fault: one in %d mutex acquisitions stalls", period)
 		f.simulation.scheduler.SetStalls(0, period, maxStallDuration.Nanoseconds())
 	}, f.endStalls)
@@ -233,6 +233,7 @@ func (f *faultInjector) pauseClient() {
 // pauseProcess acts like SIGSTOP and SIGCONT.
 func (f *faultInjector) pauseProcess(name string, process int, duration time.Duration) {
 	f.simulation.recordEvent("fault: pause %s for %v", name, duration)
+	f.simulation.availability.pauseEndTimes[process] = time.Now().Add(duration)
 	f.simulation.scheduler.PauseProcess(process, duration.Nanoseconds())
 	time.Sleep(duration)
 }

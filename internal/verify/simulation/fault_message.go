@@ -46,7 +46,11 @@ func (f *faultInjector) injectMessageFaults(faults memnet.MessageFaults) {
 	methodShare, linkShare, sparesClients := drawElement(0, 0, 0.3, 1), drawElement(0.3, 0.6, 1), drawBool(0.4)
 	isMethodAffected := memoizeDraws[uint8](methodShare)
 	isLinkAffected := memoizeDraws[[2]string](linkShare)
-	f.runOutage(func() {
+	runOutage := f.runOutage
+	if faults.DropRequestProbability+faults.DropResponseProbability > 0 || faults.DelayProbability > 0 && faults.MaxDelay > time.Second {
+		runOutage = f.runGeneralOutage
+	}
+	runOutage(func() {
 		s.recordEvent("fault: %+v on %v of the methods (0: store requests) and %v of the links; spares clients: %v", faults, methodShare, linkShare, sparesClients)
 		faults.Matches = func(source, address string, method rpc.Method) bool {
 			isStoreRequest := slices.Contains([]rpc.Method{kvclient.MethodExecute, kvclient.MethodExecuteBulk}, method)

@@ -87,7 +87,7 @@ func (s *simulation) recordCall(c *client, object string, input operation, execu
 		}
 	}
 	s.recordEvent("call %d-%d (%v) %s %s: %v -> %s", recorded.startTime, recorded.endTime, time.Since(startTime), c.Name, object, input, result)
-	s.checkError(c, input, err)
+	s.checkCallError(c, input, startTime, err)
 	return err
 }
 

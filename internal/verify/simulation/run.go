@@ -23,6 +23,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 	"github.com/nereidfs/nereid/internal/verify/simulation/runner"
@@ -47,16 +48,17 @@ type Scheduler interface {
 
 // simulation is the state of one run.
 type simulation struct {
-	t         *testing.T
-	scheduler Scheduler
-	scenario  scenario
-	logger    *slog.Logger
-	cluster   *testcluster.Cluster
-	history   *history
-	workloads []workload
-	faults    faultInjector
-	coding    codingObservations
-	merges    mergeCounts
+	t            *testing.T
+	scheduler    Scheduler
+	scenario     scenario
+	logger       *slog.Logger
+	cluster      *testcluster.Cluster
+	history      *history
+	workloads    []workload
+	faults       faultInjector
+	coding       codingObservations
+	merges       mergeCounts
+	availability availability
 	// clients holds the clients that have not crashed.
 	clients            []*client
 	startedClientCount int
@@ -83,6 +85,7 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	cryptotest.SetGlobalRandom(t, seed)
 	s := &simulation{scheduler: scheduler, history: newHistory(), coding: newCodingObservations()}
 	s.faults.simulation = s
+	s.availability = availability{descriptors: map[uint64]*wire.RangeDescriptor{}, pauseEndTimes: map[int]time.Time{}}
 	var lastRandom uint64
 	synctest.Test(t, func(t *testing.T) {
 		scheduler.SetSeed(seed)
@@ -197,6 +200,7 @@ func (s *simulation) runScenario(seed uint64) {
 	defer monitor.Wait()
 	defer stopMonitor()
 	monitor.Go(func() { s.monitorPayloads(ctx) })
+	monitor.Go(func() { s.monitorOutages(ctx) })
 	s.runFaultPhase()
 	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkMergesEnd, s.checkSnapshots, s.checkRecoding, s.checkUsage, s.checkFilesystem, s.checkDelegationsEnd, stopMonitor, s.checkLeaks} {
 		if !s.t.Failed() {

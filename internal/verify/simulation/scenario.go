@@ -100,7 +100,7 @@ func (s scenario) listInjectors() [][]faultKind {
 // harmlessFaults justify no error.
 var harmlessFaults = slices.Concat(rangeFaults, modeFaults, []faultKind{restartFault, repairFault})
 
-// permitsErrors reports whether a call may fail or a session may expire.
+// permitsErrors is false if no call may fail and no session may expire at any time.
 func (s scenario) permitsErrors() bool {
 	return s.CallTimeout < kvclient.DefaultTimeout || slices.ContainsFunc(s.Faults, func(name string) bool {
 		return !slices.ContainsFunc(harmlessFaults, func(kind faultKind) bool { return kind.name == name })

@@ -72,8 +72,8 @@ func (w *snapshotWorkload) runStep(c *client) {
 		w.checkError(c, "publish a file", w.publishAndUnlink(c))
 	}
 	isRefused := errors.Is(err, namedsnapshot.ErrCreationFailed) && slices.Contains(w.scenario.Faults, "decommission")
-	if err != nil && !isRefused && !w.scenario.permitsErrors() {
-		w.reportViolation("availability", "%s: a call on a snapshot failed without a fault: %v", c.Name, err)
+	if !isRefused {
+		w.checkError(c, "a call on a snapshot", err)
 	}
 }
 

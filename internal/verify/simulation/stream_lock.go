@@ -16,7 +16,10 @@ var streamLock = fs.Lock{Type: fs.LockWrite, IsFlock: true, Owner: 1, LastOffset
 // takeOverLock ends the session of the writer of target, and takes its lock. Other faults
 // rarely get there, because whatever expires a session ends its delegations first.
 func (w *streamWorkload) takeOverLock(c *client, target *stream) {
-	if c == target.writer || !w.scenario.permitsErrors() || c.endPinningSession(target.inode) != nil {
+	if c == target.writer || !w.scenario.permitsErrors() {
+		return
+	}
+	if w.availability.hasEndedSession = true; c.endPinningSession(target.inode) != nil {
 		return
 	}
 	file, _, err := c.fileSystem.OpenFile(c.ctx, superuser, target.inode, syscall.O_RDONLY)

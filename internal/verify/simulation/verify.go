@@ -49,8 +49,8 @@ func (s *simulation) checkSessions() {
 			}
 			return nil
 		})
-		if c.expiryCount > 0 && !s.scenario.permitsErrors() {
-			s.reportViolation("availability", "the session of %s expired without a fault", c.Name)
+		if c.expiryCount > 0 && !s.mayLoseSession(c) {
+			s.reportViolation("availability", "the session of %s expired although it always had a majority of every range", c.Name)
 		}
 	}
 }

@@ -18,7 +18,6 @@ var (
 	firstSeed       = flag.Uint64("seed", 1, "first seed")
 	seedCount       = flag.Uint64("count", 100, "number of seeds")
 	processCount    = flag.Int("processes", runtime.GOMAXPROCS(0), "number of seeds that run at once")
-	timeLimit       = flag.Duration("time-limit", 0, "start no seed after this duration; 0 sets no limit")
 	maxFailureCount = flag.Int("max-failures", 10, "start no seed after this many have failed")
 	outputDirectory = flag.String("output-directory", "bin/simulation", "directory for the test binary and the patched sources")
 	isVerbose       = flag.Bool("verbose", false, "print the summary of each seed")
@@ -80,7 +79,7 @@ func runSeeds(ctx context.Context, binary runner.Binary) error {
 			failureCount++
 			fmt.Printf("seed %d: %s\n", result.Seed, result.Failure)
 		}
-		return failureCount < *maxFailureCount && (*timeLimit == 0 || time.Since(startTime) < *timeLimit)
+		return failureCount < *maxFailureCount
 	})
 	fmt.Printf("ran %d seeds from %d in %.0f s, with %.2f s of CPU time each\n",
 		runCount, *firstSeed, time.Since(startTime).Seconds(), cpuTime.Seconds()/float64(max(runCount, 1)))
