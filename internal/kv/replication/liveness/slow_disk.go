@@ -19,6 +19,8 @@ const (
 	latencyWindow = 5 * time.Second
 	// minDiskBytesPerSecond is a throughput at which a disk is busy, and not faulty, whatever its latency.
 	minDiskBytesPerSecond = 20 << 20
+	// maxSyncQueueTime is the most of one sync that load can explain. A busy node keeps its load while its disk is stalled.
+	maxSyncQueueTime = time.Second
 )
 
 // IsDiskSlow reports whether serviceTime is high, and far above the sync latency of a majority of
@@ -80,7 +82,8 @@ func (m *SyncMonitor) measureAge(now time.Duration) time.Duration {
 
 // measureServiceTime is measureAge without queueing. It requires m.mutex.
 func (m *SyncMonitor) measureServiceTime(now time.Duration) time.Duration {
-	return min(m.measureAge(now), now-m.startTime-(m.queue.getQueueTime(now)-m.startQueueTime))
+	age := m.measureAge(now)
+	return min(age, max(age-maxSyncQueueTime, now-m.startTime-(m.queue.getQueueTime(now)-m.startQueueTime)))
 }
 
 // EndSync records the end of the sync that BeginSync started.

@@ -52,3 +52,18 @@ func TestQueueingDoesNotMakeADiskSlow(t *testing.T) {
 		assert.Equal(t, tickLoad == LoadSample{}, IsDiskSlow(monitor.GetServiceTime(time.Second), fastRoundTrips), "load %+v", tickLoad)
 	}
 }
+
+func TestLoadDoesNotHideAStalledDisk(t *testing.T) {
+	const stallDuration = 1400 * time.Millisecond
+	for _, tickLoad := range listLoads(100 << 20) {
+		var monitor SyncMonitor
+		monitor.BeginSync(0)
+		for now := time.Duration(0); now <= stallDuration; now += TickInterval {
+			monitor.Tick()
+			monitor.RecordLoad(getLoadAt(now, tickLoad))
+		}
+		serviceTime := monitor.GetServiceTime(stallDuration)
+		assert.True(t, IsDiskSlow(serviceTime, fastRoundTrips), "load %+v", tickLoad)
+		assert.False(t, IsDiskSlow(serviceTime, []time.Duration{stallDuration / 4, stallDuration / 4}), "load %+v", tickLoad)
+	}
+}
