@@ -4,6 +4,12 @@
 
 **Cause.** Each run created another name of a file, and then kept the other's as not older.
 
-**Fix.** A run fails each name that has appeared since its survey as a copy of the same source, and is not its own inode. It cannot join them, because it may change no file that is not older. The manual now promises concurrent copies only of different names.
+**First attempt.** A run failed each name that had appeared since its survey as a separate copy. That reported the split, but did not prevent it.
 
-**Test.** `TestConcurrentUpdatesReportASplitLink`.
+**Fix.** Each run creates the inode only under the smallest missing path, exclusively, and links the other names to whichever copy has that path. A name that is visited earlier waits for a second pass over only such names. Runs with different roots can disagree on that path, and still report the split.
+
+**Rejected.** Replacing the loser's file with a link could lose a write to it.
+
+**Cost.** With `--update`, a source with hard links is listed once more, also where the destination lacks it, and so is each directory of a deferred name. One path stays in memory for each such file.
+
+**Test.** `TestUpdatesThatOverlapAtAnyStepKeepHardLinks`, and `TestConcurrentUpdatesReportASplitLink` for different roots.

@@ -6,6 +6,8 @@
 
 **T264.** A directory that could not get its flag yet got its final mode, so a repetition with `--update` took it for complete. It now stays incomplete.
 
-**What is left.** A file with several names gets its flag at the end of the copy, and any other just after it appears. After an interruption before that, only a repetition without `--update` sets it.
+A file with several names gets its flag at the end of the copy, and any other just after it appears. A repetition with `--update` kept a file from before that, and exited with 0. Such a file now has a fixed access time as a marker, and the repetition completes it. The access time must be corrected before the flag is set, so an interruption between those two calls leaves no marker. That path then fails, with the remedy.
 
-**Test.** `TestManualMigratesAnImmutableDirectory` and `TestRecursiveCopy/*/flags`.
+**Rejected.** Setting the flag on every earlier copy would change a file that is not older than its source, and whose owner may have cleared it.
+
+**Test.** `TestManualMigratesAnImmutableDirectory`, `TestUpdateCompletesACopyThatEndedAtAnyStep`, and the subtests `flags` and `resumed` of `TestRecursiveCopy`.

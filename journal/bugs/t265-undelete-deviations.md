@@ -12,4 +12,6 @@
 
 **What failed.** The first fix of T266 accepted any bind mount whose path ended that of the source, so an update of an unrelated directory, even of a local disk, skipped its older files. A second independent test found that. A mount now reports the identity of its root too. The same test found that the path of a `nereid:` source was still taken from its text there, so it is now built from its ancestors.
 
-**Still open (T267).** A recreated directory that a user has given the mode 1700 is taken for that of an interrupted copy. The subtest `sticky` shows it. A second mark, such as a fixed access time, would have to be part of the `mkdir`, which a mount cannot offer.
+**The mode 1700 (T267).** A directory that a user had given that mode was taken for that of an interrupted copy. In Nereid, such a directory now also needs a fixed access time, or an incomplete parent. `mkdir` sets no time, so a directory in a complete parent is marked under a temporary name, and then renamed. An extended attribute was rejected, because its removal cannot be atomic with the final mode. On other filesystems, which no undelete has as its destination, a listing can change the access time, so the mode still decides. The cost is one more transaction for each new directory, and a rename for the topmost ones. The tests are the subtest `sticky` and `TestUpdateCompletesACopyThatEndedAtAnyStep`.
+
+[T460](t460-undelete-depends-on-paths.md) has since replaced the fix of T266.

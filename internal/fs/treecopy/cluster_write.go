@@ -6,6 +6,8 @@ import (
 	"errors"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/acl"
 )
@@ -17,6 +19,17 @@ func (d liveDirectory) makeDirectory(ctx context.Context, name string) error {
 	_, err := d.FileSystem.MakeDirectory(ctx, d.Credentials, d.number, name, incompleteDirectoryMode)
 	return err
 }
+
+func (d liveDirectory) renameDirectory(ctx context.Context, oldName, newName string) error {
+	_, err := d.FileSystem.Rename(ctx, d.Credentials, d.number, oldName, d.number, newName, unix.RENAME_NOREPLACE)
+	return err
+}
+
+func (d liveDirectory) removeDirectory(ctx context.Context, name string) error {
+	return d.FileSystem.RemoveDirectory(ctx, d.Credentials, d.number, name)
+}
+
+func (liveDirectory) isInNereid(context.Context) (bool, error) { return true, nil }
 
 func (d liveDirectory) createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (*entry, error) {
 	totalBytes := expected.Size

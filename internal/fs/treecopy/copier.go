@@ -71,7 +71,8 @@ type copier struct {
 	originals   sync.Map
 	reusedFiles reuseTable
 	survey      linkSurvey
-	// immutableFiles holds the files with several names that become immutable at the end.
+	deferred    deferredLinks
+	// immutableFiles maps a path to the pendingFlag that the end of the copy sets or checks.
 	immutableFiles sync.Map
 	// root is the task of the whole copy, and sourceOrigin describes its source.
 	root         task
@@ -163,9 +164,9 @@ func (c *copier) copyRoot(ctx context.Context, destination Location) (err error)
 	}
 }
 
-// copyTree makes a second pass if the first has reused a file that another shard can reuse for a different source.
+// copyTree repeats the copy if it has reused a file that another shard can reuse for a different source.
 func (c *copier) copyTree(ctx context.Context, root task) error {
-	if err := c.copyDirectory(ctx, root); err != nil || !c.reusedFiles.hasRevokedClaim || c.progress.FailedCount.Load() > 0 {
+	if err := c.copyInLinkOrder(ctx, root); err != nil || !c.reusedFiles.hasRevokedClaim || c.progress.FailedCount.Load() > 0 {
 		return err
 	}
 	nameCount := c.progress.CopiedCount.Load() + c.progress.SkippedCount.Load()
@@ -188,6 +189,8 @@ type task struct {
 	existing *entry
 	// isRestore reports that Options.KeepsNewer is set, and that the source is in a snapshot of the destination's cluster.
 	isRestore bool
+	// isIncomplete is the result of isIncompleteDirectory for existing, and isParentIncomplete that for destinationParent.
+	isIncomplete, isParentIncomplete bool
 	// restriction applies to the mode of a new entry. It is nil unless isRestore.
 	restriction *restriction
 	// changedNames gets name instead of a failure if the destination has changed since its listing. It is nil in the last attempt.

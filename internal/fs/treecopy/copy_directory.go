@@ -30,13 +30,10 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	}
 	isNew := t.existing == nil
 	if isNew {
-		if err := t.changeParent(func() error { return t.destinationParent.makeDirectory(ctx, t.name) }); errors.Is(err, syscall.EEXIST) {
+		if t.existing, err = createDirectory(ctx, t); errors.Is(err, syscall.EEXIST) {
 			return errDestinationChanged // Another shard creates it too.
 		} else if err != nil {
 			return fmt.Errorf("create the directory: %w", err)
-		}
-		if t.existing, err = t.destinationParent.findEntry(ctx, t.name); err != nil {
-			return err
 		}
 	}
 	if !t.existing.IsDirectory() {
@@ -54,8 +51,17 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 			return err
 		}
 	}
-	if isComplete := t.existing.Mode&(syscall.S_ISVTX|0o777) != incompleteDirectoryMode; isSameDirectory || c.KeepsNewer && isComplete && !isNew {
+	if t.isIncomplete, err = isIncompleteDirectory(ctx, t); err != nil {
+		return err
+	}
+	if isSameDirectory || c.KeepsNewer && !t.isIncomplete && !isNew {
+		t.isIncomplete = false
 		return c.updateEntries(ctx, t, isSameDirectory)
+	}
+	if t.isIncomplete { // It can outlast the marker of its parent.
+		if err := markDirectory(ctx, t.destinationParent, t.existing); err != nil {
+			return fmt.Errorf("mark the directory as incomplete: %w", err)
+		}
 	}
 	t.restriction = nil // expected has it.
 	var hasFailedName atomic.Bool
@@ -64,6 +70,9 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	}
 	if err := c.copyEntries(ctx, t, &hasFailedName, func(mode uint32) uint32 { return mode | syscall.S_IRWXU }); err != nil {
 		return err
+	}
+	if c.deferred.deferDirectory(t.path, &hasFailedName) {
+		return nil
 	}
 	if err := c.checkDirectoryFlag(ctx, t, expected, hasFailedName.Load()); err != nil {
 		return err
@@ -77,7 +86,7 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 	if err != nil {
 		return err
 	}
-	return c.applyFlag(ctx, t, expected.IsImmutable)
+	return c.applyFlag(ctx, t, expected.IsImmutable, nil)
 }
 
 // updateEntries is copyEntries for a directory that keeps its metadata.
@@ -136,16 +145,20 @@ func (c *copier) copyEntries(ctx context.Context, t task, hasFailedName *atomic.
 	if !c.KeepsNewer || t.existing.Mode&syscall.S_ISGID == 0 || maySetGroupIDBit(t.existing.GroupID) { // Otherwise the bit could not return.
 		parent.unlockParent = func() error { return changeMode(ctx, t, computeWritableMode) }
 	}
-	err = parent.changeParent(func() error {
-		return listed.destination.removeTemporaryFiles(listed.existingEntries, listed.sourceEntries)
-	})
+	names := slices.Collect(maps.Keys(listed.sourceEntries))
+	if c.deferred.isSecondPass {
+		names = slices.DeleteFunc(names, func(name string) bool { return !c.deferred.hasPath(path.Join(t.path, name)) })
+	} else {
+		err = parent.changeParent(func() error {
+			return listed.destination.removeTemporaryFiles(listed.existingEntries, listed.sourceEntries)
+		})
+	}
 	if errors.As(err, &displacedFileError{}) {
 		c.recordResult(ctx, t, err)
 	} else if err != nil {
 		return err
 	}
 	// A name whose destination has changed since the listing is tried again, after one new listing for all such names.
-	names := slices.Collect(maps.Keys(listed.sourceEntries))
 	for attemptCount := 1; ; attemptCount++ {
 		var children sync.WaitGroup
 		var changed nameList
@@ -153,6 +166,9 @@ func (c *copier) copyEntries(ctx context.Context, t task, hasFailedName *atomic.
 			child := listed.newTask(t, name)
 			if child.unlockParent, child.hasFailedName = parent.unlockParent, hasFailedName; attemptCount < maxNameAttemptCount {
 				child.changedNames = &changed
+			}
+			if attemptCount == 1 && listed.hasTemporaryDirectory(child) {
+				c.recordResult(ctx, t, removeTemporaryDirectory(ctx, child))
 			}
 			if attemptCount > 1 && hasCollision(ctx, child) {
 				c.recordResult(ctx, child, errNameCollision)
@@ -190,7 +206,7 @@ func (l *nameList) addName(name string) {
 	l.names = append(l.names, name)
 }
 
-// listing holds both open directories of a task.
+// listing holds both open directories of a task. Only the survey lists a task without an existing one.
 type listing struct {
 	source                         directory
 	destination                    writableDirectory
@@ -202,6 +218,9 @@ func listDirectories(ctx context.Context, t task) (listing, error) {
 	if err != nil {
 		return listing{}, fmt.Errorf("list the source: %w", markSourceError(err))
 	}
+	if t.existing == nil {
+		return listing{source: source, sourceEntries: sourceEntries}, nil
+	}
 	destination, existingEntries, err := openAndList(ctx, t.destinationParent, t.existing)
 	if err != nil {
 		source.close()
@@ -212,12 +231,23 @@ func listDirectories(ctx context.Context, t task) (listing, error) {
 
 func (l listing) close() {
 	l.source.close()
-	l.destination.close()
+	if l.destination != nil {
+		l.destination.close()
+	}
+}
+
+// hasTemporaryDirectory reports one that a killed copy has left beside the existing directory of t.
+func (l listing) hasTemporaryDirectory(t task) bool {
+	if !t.source.IsDirectory() || t.existing == nil {
+		return false
+	}
+	name := getTemporaryDirectoryName(t.name)
+	return l.existingEntries[name] != nil && l.sourceEntries[name] == nil
 }
 
 func (l listing) newTask(parent task, name string) task {
 	return task{
-		path: path.Join(parent.path, name), targetName: targetName{name: name}, isRestore: parent.isRestore, restriction: parent.restriction,
+		path: path.Join(parent.path, name), targetName: targetName{name: name}, isRestore: parent.isRestore, restriction: parent.restriction, isParentIncomplete: parent.isIncomplete,
 		sourceParent: l.source, source: l.sourceEntries[name], destinationParent: l.destination, existing: l.existingEntries[name],
 	}
 }

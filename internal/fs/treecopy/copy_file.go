@@ -53,6 +53,9 @@ func (c *copier) skipName(ctx context.Context, t task) error {
 		if err := c.recordKeptCopy(ctx, t); err != nil {
 			return err
 		}
+		if err := c.recordKeptFlag(ctx, t); err != nil {
+			return err
+		}
 	}
 	c.progress.SkippedCount.Add(1)
 	return nil
@@ -80,6 +83,7 @@ func (c *copier) copyInode(ctx context.Context, t task) (created *entry, _ error
 		c.progress.SkippedCount.Add(1)
 		return t.existing, c.copyFileFlag(ctx, t, t.existing, expected)
 	}
+	expected = expected.withPendingFlag()
 	var source file
 	if t.source.IsRegular() {
 		if source, err = t.sourceParent.openFile(ctx, t.source); err != nil {

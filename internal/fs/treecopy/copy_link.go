@@ -44,6 +44,11 @@ func (c *copier) copyLinkedName(ctx context.Context, t task) (err error) {
 			return err
 		}
 	}
+	if first.entry == nil && c.KeepsNewer {
+		if isDeferred, err := c.orderLink(ctx, t, first); err != nil || isDeferred {
+			return err
+		}
+	}
 	switch {
 	case first.entry == nil:
 		first.entry, err = c.copyInode(ctx, t)

@@ -55,6 +55,10 @@ type writableDirectory interface {
 	directory
 	// makeDirectory creates a directory with incompleteDirectoryMode.
 	makeDirectory(ctx context.Context, name string) error
+	// renameDirectory gives EEXIST if newName exists.
+	renameDirectory(ctx context.Context, oldName, newName string) error
+	removeDirectory(ctx context.Context, name string) error
+	isInNereid(ctx context.Context) (bool, error)
 	// createEntry atomically creates or replaces an entry. It calls writeContent only for a regular file.
 	createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (*entry, error)
 	// beginOverwrite starts a transaction on a regular file of Nereid.
@@ -86,7 +90,7 @@ type inode interface {
 
 type writableInode interface {
 	inode
-	// setAttributes takes both IDs, the mode or both times.
+	// setAttributes takes both IDs, the mode, the access time or both times.
 	setAttributes(ctx context.Context, changes fs.AttributeChanges) error
 	setXattr(ctx context.Context, name, value string) error
 	removeXattr(ctx context.Context, name string) error

@@ -27,6 +27,8 @@ type linkSurvey struct {
 	candidatesBySource map[sourceID][]*linkCandidate
 	sourceCountsByFile map[fileID]int
 	candidatesByPair   map[linkPair]*linkCandidate
+	// firstMissingPaths holds the smallest path of each source file that the destination lacks.
+	firstMissingPaths map[sourceID]string
 }
 
 type linkPair struct {
@@ -46,6 +48,12 @@ type linkCandidate struct {
 func (s *linkSurvey) addName(t task) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if t.existing == nil {
+		if firstPath, exists := s.firstMissingPaths[t.source.getSourceID()]; !exists || t.path < firstPath {
+			s.firstMissingPaths[t.source.getSourceID()] = t.path
+		}
+		return
+	}
 	pair := linkPair{t.source.getSourceID(), t.existing.getFileID()}
 	candidate := s.candidatesByPair[pair]
 	if candidate == nil {
@@ -76,6 +84,7 @@ func (c *copier) surveyLinks(ctx context.Context) error {
 			return
 		}
 		s.candidatesBySource, s.sourceCountsByFile, s.candidatesByPair = map[sourceID][]*linkCandidate{}, map[fileID]int{}, map[linkPair]*linkCandidate{}
+		s.firstMissingPaths = map[sourceID]string{}
 		root := c.root
 		root.existing = c.destinationRoot
 		if err := c.surveyDirectory(ctx, root, make(chan struct{}, c.JobCount)); err != nil {
@@ -102,7 +111,7 @@ func (c *copier) surveyDirectory(ctx context.Context, t task, slots chan struct{
 	for name, source := range listed.sourceEntries {
 		child := listed.newTask(t, name)
 		switch {
-		case child.existing == nil || child.existing.getType() != source.getType():
+		case child.existing != nil && child.existing.getType() != source.getType():
 		case !source.IsDirectory():
 			if source.LinkCount > 1 {
 				c.survey.addName(child)

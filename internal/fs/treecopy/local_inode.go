@@ -75,10 +75,13 @@ func (i localInode) setAttributes(_ context.Context, changes fs.AttributeChanges
 	if changes.Mode != nil && err == nil {
 		err = unix.Chmod(i.getPath(), *changes.Mode&^unix.S_IFMT)
 	}
-	if changes.ModifyTime != nil && err == nil {
+	if changes.AccessTime != nil && err == nil {
 		// Only a 32-bit time_t can overflow, which the check of the result would report.
 		accessTime, _ := unix.TimeToTimespec(*changes.AccessTime)
-		modifyTime, _ := unix.TimeToTimespec(*changes.ModifyTime)
+		modifyTime := unix.Timespec{Nsec: unix.UTIME_OMIT}
+		if changes.ModifyTime != nil {
+			modifyTime, _ = unix.TimeToTimespec(*changes.ModifyTime)
+		}
 		err = unix.UtimesNano(i.getPath(), []unix.Timespec{accessTime, modifyTime})
 	}
 	return err

@@ -16,6 +16,19 @@ func (d localDirectory) makeDirectory(_ context.Context, name string) error {
 	return d.changeEntry(func() error { return unix.Mkdir(d.getChildPath(name), incompleteDirectoryMode) })
 }
 
+func (d localDirectory) renameDirectory(_ context.Context, oldName, newName string) error {
+	return d.renameEntry(targetName{}, oldName, newName, unix.RENAME_NOREPLACE)
+}
+
+func (d localDirectory) removeDirectory(_ context.Context, name string) error {
+	return d.changeEntry(func() error { return unix.Rmdir(d.getChildPath(name)) })
+}
+
+func (d localDirectory) isInNereid(ctx context.Context) (bool, error) {
+	origin, err := localInode{d.descriptor}.getOrigin(ctx)
+	return origin.Inode != 0, err
+}
+
 func (d localDirectory) createEntry(ctx context.Context, target targetName, expected metadata, writeContent func(writeFunction) error) (created *entry, _ error) {
 	err := d.replaceEntry(target, func(temporaryPath string) error {
 		var number descriptor

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// incompleteDirectoryMode is private. Its sticky bit has no other effect than to tell it from a mode that a user has set.
+	// incompleteDirectoryMode is private. Its sticky bit has no other effect than to tell it from the usual private mode. See incomplete.go.
 	incompleteDirectoryMode = syscall.S_ISVTX | syscall.S_IRWXU
 	privateFileMode         = 0o600
 	capabilityXattrName     = "security.capability"
@@ -116,7 +116,7 @@ func (m metadata) applyTo(ctx context.Context, destination writableInode) error 
 	}
 	if !maps.Equal(currentXattrs, m.xattrs) {
 		err = m.replaceXattrs(ctx, destination, current.Mode, currentXattrs)
-	} else if m.checkAttributes(current) == nil {
+	} else if m.checkAttributes(current) == nil && !hasIncompleteMarker(current) {
 		return nil
 	}
 	if err != nil {

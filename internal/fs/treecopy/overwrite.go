@@ -2,6 +2,7 @@ package treecopy
 
 // Nothing reveals whether another client has a file of Nereid open, whose later writes a replacement would lose.
 // With Options.KeepsNewer, an older file therefore keeps its inode, and one transaction gives it the bytes and the metadata.
+// That would crash a process that runs the file, so the path of a program fails instead.
 
 import (
 	"context"
@@ -53,6 +54,11 @@ func (c *copier) overwriteInode(ctx context.Context, t task, expected metadata, 
 	case current.UserID != expected.UserID && current.UserID != 0: // That user may have it open, and would read and write the copy.
 		return nil, fmt.Errorf("the destination belongs to user %d, expected user %d or root: %w", current.UserID, expected.UserID, errNotOverwritable)
 	}
+	if isProgram, err := isProgramFile(ctx, t.destinationParent, current); err != nil {
+		return nil, fmt.Errorf("read the older destination: %w", convertDestinationError(err))
+	} else if isProgram {
+		return nil, fmt.Errorf("the destination is a program or a library, which a process on any worker may be running: %w", errNotOverwritable)
+	}
 	actual, err := c.filter.readMetadata(ctx, t.destinationParent, current)
 	if err == nil {
 		err = writeTransaction(ctx, t.destinationParent, current, expected.Size, computeMetadataChange(actual, expected), writeContent)
@@ -61,6 +67,25 @@ func (c *copier) overwriteInode(ctx context.Context, t task, expected metadata, 
 		return nil, fmt.Errorf("overwrite the older destination: %w", convertDestinationError(err))
 	}
 	return current.withMetadata(expected), nil
+}
+
+// isProgramFile reports an ELF file, whose pages a process maps, or an executable script, which a shell reads while it runs.
+// The mode alone decides for a file that the caller may not read.
+func isProgramFile(ctx context.Context, parent directory, child *entry) (bool, error) {
+	const elfMagic, scriptMagic = "\x7fELF", "#!"
+	isExecutable := child.Mode&0o111 != 0
+	opened, err := parent.openFile(ctx, child)
+	if errors.Is(err, syscall.EACCES) {
+		return isExecutable, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer opened.Close(ctx)
+	header := make([]byte, len(elfMagic))
+	if _, err := opened.ReadAt(ctx, header, 0); err != nil {
+		return false, err
+	}
+	return string(header) == elfMagic || isExecutable && string(header[:len(scriptMagic)]) == scriptMagic, nil
 }
 
 func writeTransaction(ctx context.Context, parent writableDirectory, child *entry, size int64, change fs.MetadataChange, writeContent func(writeFunction) error) error {

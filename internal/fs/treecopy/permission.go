@@ -43,6 +43,9 @@ func restrictDirectory(ctx context.Context, t task) error {
 	if isOwnerAllowed && computeExcessReaderBits(t) == 0 {
 		return nil
 	}
+	if err := markDirectory(ctx, t.destinationParent, t.existing); err != nil {
+		return err
+	}
 	if err := changeMode(ctx, t, func(uint32) uint32 { return incompleteDirectoryMode }); err != nil || isOwnerAllowed {
 		return err
 	}

@@ -19,7 +19,7 @@ func runInDirectory(t *testing.T, directory, script string) string {
 func checkUpdateKeepsPermissions(t *testing.T, c *cluster, localPath, clusterPath, mountedPath string) {
 	runInDirectory(t, localPath, "umask 022; mkdir private incomplete; touch file private/removed")
 	c.runClient("cp", "-r", localPath, clusterPath)
-	runInDirectory(t, mountedPath, "rm private/removed; chmod 700 private; chmod 600 file; chmod 1700 incomplete")
+	runInDirectory(t, mountedPath, "rm private/removed; chmod 700 private; chmod 600 file; chmod 1700 incomplete; touch -a -d @2100000000.000001700 incomplete")
 	c.runClient("cp", "-r", "--update", localPath, clusterPath)
 	assert.Contains(t, runInDirectory(t, mountedPath, "stat --printf '%a,' private file incomplete private/removed"), "700,600,755,644,")
 

@@ -16,8 +16,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // entryState is what an undelete must not change. description has no link count, and no time of a directory.
@@ -322,12 +320,7 @@ func checkUndeleteKeepsDirectoryWithIncompleteMode(t *testing.T, c *cluster, _, 
 	defer c.runClient("snapshot", "delete", "sticky")
 	runInDirectory(t, mountedPath, "rmdir inner; mkdir -m 1700 inner")
 	c.runClient("cp", "-r", "--update", argument+"/.snapshots/sticky", argument)
-	knownbug.ExpectFailure(t, "T267", func() error {
-		if mode := runInDirectory(t, mountedPath, "stat --printf %a inner"); mode != "1700" {
-			return fmt.Errorf("the directory has mode %s, expected 1700", mode)
-		}
-		return nil
-	})
+	assert.Equal(t, "1700", runInDirectory(t, mountedPath, "stat --printf %a inner"))
 }
 
 func checkUndeleteOfLinksThatCannotJoin(t *testing.T, c *cluster, _, argument, mountedPath string) {
@@ -406,17 +399,29 @@ func checkImmutableFlagAndAccessTimes(t *testing.T, c *cluster, localPath, argum
 	assert.Equal(t, "sharded/sealed\n", runInDirectory(t, mountedPath, "lsattr -d sharded/sealed mutable/* | sed -n 's/^[^ ]*i[^ ]* //p'"))
 }
 
-// checkUpdateCompletesImmutableFlag starts from what an interruption just before the flag leaves.
+// checkUpdateCompletesImmutableFlag starts from what an interruption before the flag leaves, and from a copy without the flag.
 func checkUpdateCompletesImmutableFlag(t *testing.T, c *cluster, _, argument, mountedPath string) {
-	runInDirectory(t, mountedPath+"/source", "touch file; chattr +i file")
+	runInDirectory(t, mountedPath+"/source", "touch -d @1 file kept; ln file link; chattr +i file kept")
 	c.runClient("cp", "-r", "--omit-immutable", argument+"/source", argument+"/copy")
-	c.runClient("cp", "-r", "--update", argument+"/source", argument+"/copy")
-	knownbug.ExpectFailure(t, "T264", func() error {
-		if flags := strings.Fields(runInDirectory(t, mountedPath, "lsattr copy/file"))[0]; !strings.Contains(flags, "i") {
-			return fmt.Errorf("the copy has the flags %s, expected the immutable one", flags)
-		}
-		return nil
-	})
+	runInDirectory(t, mountedPath, "touch -a -d @2100000000.000001700 copy/file; rm copy/link")
+	assertFailure(t, c.newClientCommand(nil, "cp", "-r", "--update", argument+"/source", argument+"/copy"), `/kept": the destination lacks the immutable flag`)
+	assert.Equal(t, "file\nlink\n1 2,1 1,", runInDirectory(t, mountedPath+"/copy", "lsattr * | sed -n 's/^[^ ]*i[^ ]* //p'; stat --printf '%X %h,' file kept"))
+
+	c.runClient("snapshot", "create", "resumed")
+	defer c.runClient("snapshot", "delete", "resumed")
+	runInDirectory(t, mountedPath, "chattr -i source/kept")
+	c.runClient("cp", "-r", "--update", argument+"/.snapshots/resumed/source", argument+"/source")
+	runInDirectory(t, mountedPath, "rm source/kept")
+}
+
+func checkUpdateKeepsPrograms(t *testing.T, c *cluster, localPath, argument, mountedPath string) {
+	runInDirectory(t, localPath, "echo new | tee program library script data")
+	runInDirectory(t, mountedPath, "cp /bin/true program; install -m 644 program library; echo '#!/bin/sh' > script; chmod +x script; touch -d @1 *")
+	before := describeEntries(t, mountedPath)
+	runInDirectory(t, mountedPath, "echo former > data; chmod +x data; touch -d @1 data")
+	assertFailure(t, c.newClientCommand(nil, "cp", "-r", "--update", localPath, argument), "3 of its paths failed")
+	assertContent(t, []byte("new\n"), mountedPath+"/data")
+	assert.Subset(t, describeEntries(t, mountedPath), before)
 }
 
 func checkWriteOfShorterInput(t *testing.T, c *cluster, _, argument, mountedPath string) {
