@@ -3,10 +3,12 @@ package mount
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
@@ -16,9 +18,18 @@ const ReadFlagStalled = fusedev.ReadFlagStalled
 
 // HoldStalledReadBudget takes the memory for such reads from the handler that StartIntercepted passes on.
 func HoldStalledReadBudget(t *testing.T, handler fuse.RawFileSystem) (release func()) {
-	budget := handler.(*server).stalledReadBudget
-	require.NoError(t, budget.Acquire(t.Context(), maxStalledReplyBytes))
-	return func() { budget.Release(maxStalledReplyBytes) }
+	releaseBytes, err := handler.(*server).stalledReadBudget.Acquire(t.Context(), maxStalledReplyBytes)
+	require.NoError(t, err)
+	return func() { releaseBytes(false) }
+}
+
+// GetStalledReadAdvanceTime returns the time from which the timeout of a read restarts that waits for that memory now.
+func GetStalledReadAdvanceTime(t *testing.T, handler fuse.RawFileSystem) time.Time {
+	ctx, progress := clock.WithCallProgress(t.Context())
+	release, err := handler.(*server).stalledReadBudget.Acquire(ctx, maxStalledReplyBytes)
+	require.NoError(t, err)
+	release(false)
+	return progress.GetLastTime()
 }
 
 // InvalidateOpenFiles drops the pages of each open file, whatever they wait for.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs"
@@ -74,7 +74,7 @@ type server struct {
 	// cacheTasks counts the corrections of the kernel's cache that are not part of a request.
 	cacheTasks *concurrent.Group
 	// stalledReadBudget has maxStalledReplyBytes.
-	stalledReadBudget *semaphore.Weighted
+	stalledReadBudget *clock.CallSemaphore
 
 	nodes       *dentry.Table
 	resolver    *dentry.Resolver
@@ -118,7 +118,7 @@ func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gat
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ctx = fs.WithLifetime(s.ctx)
 	s.cacheTasks, _ = concurrent.NewGroup()
-	s.stalledReadBudget = semaphore.NewWeighted(maxStalledReplyBytes)
+	s.stalledReadBudget = clock.NewCallSemaphore(maxStalledReplyBytes)
 	s.background.Go(func() { s.transfers.RunSweeps(s.ctx) })
 	s.background.Go(func() {
 		s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout(), fileSystem.HasBlockedCall, s.queuedCalls.scanThreads)

@@ -16,9 +16,9 @@ import (
 const maxStalledReplyBytes = 80 << 20
 
 // admitRead must precede the use of the reply buffer of input, whose call reads callLength bytes.
-func (s *server) admitRead(ctx context.Context, input *fuse.ReadIn, file *fs.File, callLength int64) (release func(), _ error) {
+func (s *server) admitRead(ctx context.Context, input *fuse.ReadIn, file *fs.File, callLength int64) (release func(hasSucceeded bool), _ error) {
 	if input.ReadFlags&fusedev.ReadFlagStalled == 0 {
-		return func() {}, nil
+		return func(bool) {}, nil
 	}
 	lastOffset := int64(input.Offset) + callLength - 1
 	for offset := int64(input.Offset); ; offset += min(smallRequestLength, lastOffset-offset) {
@@ -31,10 +31,7 @@ func (s *server) admitRead(ctx context.Context, input *fuse.ReadIn, file *fs.Fil
 		}
 	}
 	length := max(0, min(int64(input.Size), lastOffset+1-int64(input.Offset)))
-	if err := s.stalledReadBudget.Acquire(ctx, length); err != nil {
-		return nil, err
-	}
-	return func() { s.stalledReadBudget.Release(length) }, nil
+	return s.stalledReadBudget.Acquire(ctx, length)
 }
 
 // probeByte returns the size of file once its byte at offset is available.

@@ -78,3 +78,20 @@ func TestBlockedReadTakesNoMemoryBeyondItsBudget(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	require.Zero(t, countResidentPages(t, replyPage))
 }
+
+func TestCompletedReadRestartsTheTimeoutsOfQueuedReads(t *testing.T) {
+	requireFUSE(t)
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	recorder := &replyPageRecorder{pages: make(chan []byte, 1)}
+	mountPoint := mount.StartIntercepted(t, openFileSystem(t, cluster), func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		recorder.RawFileSystem = handler
+		return recorder
+	})
+	// A read of a hole transfers no chunk, which would restart the timeouts too.
+	descriptor := openFile(t, mountPoint+"/file", unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, unix.Ftruncate(descriptor, mebibyte))
+	require.Zero(t, mount.GetStalledReadAdvanceTime(t, recorder.RawFileSystem))
+	startTime := time.Now()
+	require.Len(t, readAt(t, descriptor, mebibyte/2, 0), mebibyte/2)
+	require.False(t, mount.GetStalledReadAdvanceTime(t, recorder.RawFileSystem).Before(startTime))
+}

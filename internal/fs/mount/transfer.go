@@ -30,7 +30,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 	return fuse.ReadResultData(destination[:length]), fuse.OK
 }
 
-func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (length int, _ error) {
+func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (length int, err error) {
 	request := s.newRequest(&input.InHeader, handle, input.Offset, len(destination))
 	request.FileFlags = input.Flags
 	read, err := s.transfers.BeginRead(handle.transfers, request, input.LockOwner)
@@ -41,11 +41,11 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 		if err := s.mappings.FlushStores(ctx, handle.node.Inode); err != nil {
 			return 0, err
 		}
-		release, err := s.admitRead(ctx, input, handle.file, read.GetLength())
-		if err != nil {
+		var release func(hasSucceeded bool)
+		if release, err = s.admitRead(ctx, input, handle.file, read.GetLength()); err != nil {
 			return 0, err
 		}
-		defer release()
+		defer func() { release(err == nil) }()
 	}
 	copies := s.connection.DeferReplyCopies(&input.InHeader)
 	if err := s.runCall(&input.InHeader, read.GetLength(), func(ctx context.Context) (err error) {

@@ -46,6 +46,7 @@ func (f *mappedFile) flushStores(ctx context.Context) error {
 
 // flushWithoutCaller is flushStores for a background task. An outage starts one for every file, and each takes a thread.
 func (f *mappedFile) flushWithoutCaller(ctx context.Context) error {
+	defer f.beginCommitWait(ctx)()
 	if err := f.server.flushSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -76,9 +76,9 @@ func (c *Cache) refresh(ctx context.Context, observed fs.ContentVersion) error {
 		return nil
 	}
 	c.mutex.Unlock()
-	err = c.table.loweringSlots.Acquire(ctx, 1)
+	release, err := c.table.loweringSlots.Acquire(ctx, 1)
 	if c.mutex.Lock(); err == nil {
-		defer c.table.loweringSlots.Release(1)
+		defer func() { release(ctx.Err() == nil) }()
 		c.excludeOutdatedWritesLocked(ctx)
 		c.tryLoweringLocked(ctx)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
@@ -47,13 +48,14 @@ type Config struct {
 type Table struct {
 	config Config
 	// subscribed maps the ID of each node that has a subscription to its *Cache.
-	subscribed                sync.Map
-	loweringSlots, raiseSlots *semaphore.Weighted
+	subscribed    sync.Map
+	loweringSlots *clock.CallSemaphore
+	raiseSlots    *semaphore.Weighted
 }
 
 // NewTable returns an empty table.
 func NewTable(config Config) *Table {
-	return &Table{config: config, loweringSlots: semaphore.NewWeighted(maxRefreshLoweringCount), raiseSlots: semaphore.NewWeighted(maxBlockedRaiseCount)}
+	return &Table{config: config, loweringSlots: clock.NewCallSemaphore(maxRefreshLoweringCount), raiseSlots: semaphore.NewWeighted(maxBlockedRaiseCount)}
 }
 
 // NewCache returns the cache of a node for which the kernel has no inode yet.
