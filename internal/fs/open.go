@@ -166,6 +166,9 @@ func (f *FileSystem) createFile(ctx context.Context, parent uint64, flags int, m
 // OpenPath resolves path and opens it, as open(2) does. Besides the flags of
 // OpenFile, it honors O_CREAT, O_EXCL and O_NOFOLLOW.
 func (f *FileSystem) OpenPath(ctx context.Context, credentials Credentials, path string, flags int, mode uint32) (*File, *Attributes, error) {
+	if flags&syscall.O_CREAT != 0 && flags&syscall.O_DIRECTORY != 0 {
+		return nil, nil, fmt.Errorf("flags %#o have both O_CREAT and O_DIRECTORY: %w", flags, syscall.EINVAL)
+	}
 	for restartCount := 0; ; restartCount++ {
 		file, attributes, err := f.openPathOnce(ctx, credentials, path, flags, mode)
 		if !errors.Is(err, syscall.ESTALE) || restartCount == maxRestartCount {

@@ -37,11 +37,14 @@ func (t *transactor) walkPath(ctx context.Context, credentials Credentials, path
 	return walk, walk.run(ctx)
 }
 
-// splitPath returns the components of path. A trailing slash becomes ".", which only a directory has.
+// trailingSlash is a component that requires a directory, as "." does, but no permission to search it.
+const trailingSlash = "/"
+
+// splitPath returns the components of path.
 func splitPath(path string) []string {
 	names := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
 	if len(names) > 0 && strings.HasSuffix(path, "/") {
-		names = append(names, ".")
+		names = append(names, trailingSlash)
 	}
 	return names
 }

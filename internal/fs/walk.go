@@ -3,6 +3,7 @@ package fs
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -192,6 +193,10 @@ func (w *pathWalk) takeStep(step pathStep) (isFinished bool, err error) {
 		w.access, w.attributes = access, makeAttributes(access, step.next)
 		return true, nil
 	}
+	if access.isDirectory() && len(w.names) > 0 && w.names[0] == trailingSlash {
+		w.names = w.names[1:]
+		return false, nil
+	}
 	if w.parentAccess, err = decodeSearchableDirectory(w.credentials, w.inode, step.access); err != nil {
 		return true, err
 	}
@@ -220,7 +225,7 @@ func (w *pathWalk) takeStep(step pathStep) (isFinished bool, err error) {
 // isProtectedSymlink is may_follow_link of Linux, which covers only the last component, and exempts not even root.
 func (w *pathWalk) isProtectedSymlink(link accessRecord) bool {
 	const sharedMode = syscall.S_ISVTX | syscall.S_IWOTH
-	isLast := len(w.names) == 0 || len(w.names) == 1 && w.names[0] == "."
+	isLast := !slices.ContainsFunc(w.names, func(name string) bool { return name != "." && name != trailingSlash })
 	return w.credentials.ProtectsSymlinks && isLast && w.parentAccess.mode&sharedMode == sharedMode &&
 		link.userID != w.credentials.UserID && link.userID != w.parentAccess.userID
 }

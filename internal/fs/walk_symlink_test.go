@@ -35,3 +35,34 @@ func TestPathObeysProtectedSymlinks(t *testing.T) {
 		}
 	})
 }
+
+func TestTrailingSlashNeedsNoSearchPermission(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx, user := cluster.openClient(), t.Context(), makeUser(1000, 1000)
+		private, err := client.MakeDirectory(ctx, superuser, fs.RootInode, "private", 0o700)
+		require.NoError(t, err)
+		client.writeFile("file", nil)
+		client.makeSymlink("link", "private/")
+		for _, followsSymlink := range []bool{false, true} {
+			for _, path := range []string{"/private/", "/private//", "/link/"} {
+				attributes, err := client.ResolvePath(ctx, user, path, followsSymlink)
+				require.NoError(t, err, path)
+				assert.Equal(t, private.Inode, attributes.Inode, path)
+			}
+			for path, expected := range map[string]syscall.Errno{
+				"/private/.": syscall.EACCES, "/link/name": syscall.EACCES, "/file/": syscall.ENOTDIR, "/absent/": syscall.ENOENT,
+			} {
+				assertErrno(t, expected, getError(client.ResolvePath(ctx, user, path, followsSymlink)))
+			}
+		}
+	})
+}
+
+func TestOpenWithDirectoryFlagCreatesNoFile(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		_, _, err := client.OpenPath(t.Context(), superuser, "/name", syscall.O_CREAT|syscall.O_DIRECTORY, 0o644)
+		assertErrno(t, syscall.EINVAL, err)
+		assertErrno(t, syscall.ENOENT, getError(client.ResolvePath(t.Context(), superuser, "/name", false)))
+	})
+}
