@@ -77,7 +77,7 @@ func TestLinkThatBecomesSlowStallsNoWrite(t *testing.T) {
 			stallErr = fmt.Errorf("the first writes took %v, expected at most 2s", duration)
 		}
 	})
-	knownbug.ExpectIntermittentFailure(t, "T113", func() error { return stallErr })
+	knownbug.ExpectFailure(t, "T113", func() error { return stallErr })
 }
 
 func TestRequestsQueuedOnASlowLinkFollowTheLeadership(t *testing.T) {

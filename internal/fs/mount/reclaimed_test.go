@@ -110,5 +110,5 @@ func TestOpenFIFOKeepsItsInode(t *testing.T) {
 }
 
 func TestPathDescriptorKeepsItsInode(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "N40", func() error { return reopenAfterUnlink(t, unix.S_IFREG, unix.O_PATH) })
+	knownbug.ExpectFailureInAnyAttempt(t, "N40", func() error { return reopenAfterUnlink(t, unix.S_IFREG, unix.O_PATH) })
 }

@@ -14,7 +14,21 @@ func ExpectFailure(t testing.TB, bugID string, check func() error) {
 	runCheck(t, bugID, check, t.Errorf)
 }
 
-// ExpectIntermittentFailure is ExpectFailure for a bug that depends on timing. It never fails the test.
+// maxAttemptCount makes an unexpected pass rarer than one in a million for a bug that shows in three of four runs.
+const maxAttemptCount = 10
+
+// ExpectFailureInAnyAttempt is ExpectFailure for a bug that shows in most runs. It repeats check, with its set-up, until the bug shows.
+func ExpectFailureInAnyAttempt(t testing.TB, bugID string, check func() error) {
+	t.Helper()
+	ExpectFailure(t, bugID, func() (err error) {
+		for attemptIndex := 0; attemptIndex < maxAttemptCount && err == nil; attemptIndex++ {
+			err = check()
+		}
+		return err
+	})
+}
+
+// ExpectIntermittentFailure is ExpectFailure for a race that the test cannot force. It never fails the test.
 func ExpectIntermittentFailure(t testing.TB, bugID string, check func() error) {
 	t.Helper()
 	runCheck(t, bugID, check, t.Logf)

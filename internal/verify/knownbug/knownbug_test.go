@@ -31,6 +31,7 @@ func TestOnlyAnUnexpectedPassOfADeterministicBugFails(t *testing.T) {
 	}{
 		{knownbug.ExpectFailure, errors.New("lost bytes"), "skip"},
 		{knownbug.ExpectFailure, nil, "fail"},
+		{knownbug.ExpectFailureInAnyAttempt, nil, "fail"},
 		{knownbug.ExpectIntermittentFailure, errors.New("lost bytes"), "skip"},
 		{knownbug.ExpectIntermittentFailure, nil, "log"},
 	} {
@@ -39,4 +40,16 @@ func TestOnlyAnUnexpectedPassOfADeterministicBugFails(t *testing.T) {
 		require.Equal(t, test.expectedOutcome, result.outcome)
 		require.Contains(t, result.message, "K1")
 	}
+}
+
+func TestAttemptsEndWhenTheBugShows(t *testing.T) {
+	result, attemptCount := &recorder{TB: t}, 0
+	knownbug.ExpectFailureInAnyAttempt(result, "K1", func() error {
+		if attemptCount++; attemptCount == 3 {
+			return errors.New("lost bytes")
+		}
+		return nil
+	})
+	require.Equal(t, "skip", result.outcome)
+	require.Equal(t, 3, attemptCount)
 }
