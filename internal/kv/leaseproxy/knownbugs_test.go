@@ -17,14 +17,14 @@ func TestFailedLeaderOfMappedFileCausesNoLongStall(t *testing.T) {
 			caches[index] = f.addCache(f.openFileSystem(f.StartClient()), "file")
 			caches[index].set.RequestExpiryMargin(wire.MaxProxiedExpiryMargin)
 		}
-		time.Sleep(3 * time.Second)
-		f.TransferLeadership(writer.GetInode(), 0)
-		time.Sleep(3 * time.Second)
-		f.IsolateNode(0)
-		stall := f.appendByte(writer, caches...)
 		// The election timeout and each client's proxy are random.
-		knownbug.ExpectIntermittentFailure(t, "U41", func() error {
-			if stall >= maxStall {
+		knownbug.ExpectFailureInAnyAttempt(t, "U41", func() error {
+			time.Sleep(3 * time.Second)
+			f.TransferLeadership(writer.GetInode(), 0)
+			time.Sleep(3 * time.Second)
+			f.IsolateNode(0)
+			defer f.Heal()
+			if stall := f.appendByte(writer, caches...); stall >= maxStall {
 				return fmt.Errorf("the append took %v, expected less than %v", stall, maxStall)
 			}
 			return nil
