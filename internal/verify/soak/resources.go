@@ -63,6 +63,11 @@ func (r *run) monitorResources() {
 			r.config.Logger.Info("progress", attributes...)
 		}
 	}
+	for _, name := range measuredMembers {
+		if len(samples[name]) == 0 && r.isMeasuringMemory() {
+			r.addFinding(Resources, fmt.Errorf("%s: every measurement of its memory has failed", name))
+		}
+	}
 	for name, residentBytes := range samples {
 		early, late, err := checkMemory(residentBytes)
 		r.report.addCount("resident MiB of "+name+", early", int(early/mebibyte))
