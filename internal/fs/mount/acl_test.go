@@ -49,7 +49,7 @@ func TestRemoteACLChangeDecidesNextCheck(t *testing.T) {
 					}
 				})
 			})
-			for range 20 {
+			for range 40 {
 				for permissions, expectedError := range map[uint32]error{0: unix.EACCES, 5: nil} {
 					assert.NoError(t, unix.Setxattr(ownerPath, acl.AccessName, encodeUserACL(permissions), 0))
 					actual := make([]byte, len(encodeUserACL(0)))

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -54,6 +56,11 @@ func startAdaptedPair(t *testing.T, adapt func(*kernelprobe.Behavior, *mount.Con
 
 func TestAsynchronousReadIsNeverTorn(t *testing.T) {
 	requireLargeRequests(t)
+	// Two chunks need minutes with the race detector, which is too close to bodyTimeout.
+	length := 8 * mebibyte
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		length = 3 * mebibyte
+	}
 	mounts := runOnMounts(t, func(mounts mountPair) {
 		for name, run := range asyncInterfaces {
 			newTransfer := func(isWrite bool) func(int, []byte) (int, error) {
@@ -61,7 +68,7 @@ func TestAsynchronousReadIsNeverTorn(t *testing.T) {
 					return run(t, asyncRequest{descriptor: descriptor, data: data, isWrite: isWrite}), nil
 				}
 			}
-			checkNoTornRead(t, mounts, name, transferForm{3 * mebibyte, newTransfer(false), newTransfer(true)}, func() {})
+			checkNoTornRead(t, mounts, name, transferForm{length, newTransfer(false), newTransfer(true)}, func() {})
 		}
 	})
 	for _, started := range mounts {
