@@ -142,3 +142,28 @@ groups:
         annotations:
           summary: "Background work on {{ $labels.kind }} is behind on {{ $labels.instance }}, so space is freed late."
           action: Look for unavailable ranges and overloaded nodes.
+
+  # These cover every problem of `nereid status`. The window outlasts a change of the node that exports them.
+  - name: nereid-status
+    rules:
+      - alert: NereidStatusCritical
+        expr: max by (kind) (max_over_time(nereid_problems{severity="critical"}[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster is unavailable, with the problem {{ $labels.kind }}."
+          action: Run `nereid status`, which names the nodes and the remedy.
+      - alert: NereidStatusError
+        expr: max by (kind) (max_over_time(nereid_problems{severity="error"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is degraded, with the problem {{ $labels.kind }}."
+          action: Run `nereid status`, which names the nodes and the remedy, and stop no other node.
+      - alert: NereidStatusWarning
+        expr: max by (kind) (max_over_time(nereid_problems{severity="warning"}[2m])) > 0
+        for: 30m
+        labels: {severity: info}
+        annotations:
+          summary: "The cluster has the warning {{ $labels.kind }}."
+          action: Run `nereid status`, which names the nodes and the remedy.

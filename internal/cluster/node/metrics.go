@@ -38,6 +38,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	m.writeChunkMetrics(w)
 	m.writeSnapshotMetrics(w)
 	m.writeUsageMetrics(w)
+	i.writeProblemMetrics(w, m)
 }
 
 func (m *services) writeChunkMetrics(w metrics.Writer) {

@@ -43,6 +43,7 @@ type services struct {
 	// refusalTime is when a write last failed for lack of space, or nil.
 	refusalTime        atomic.Pointer[time.Time]
 	chunkCounts        chunkCounts
+	problems           problemMetrics
 	placementMetrics   *placement.Metrics
 	maintenanceMetrics maintenance.Metrics
 	quotas             quota.Coordinator

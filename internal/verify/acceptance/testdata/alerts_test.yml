@@ -72,3 +72,18 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", instance="busy"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="NereidNodeOverloaded"}', value: 1}]
+  # Each severity of status has an alert, also while the node that exports the problem changes.
+  - interval: 1m
+    input_series:
+      - {series: 'nereid_problems{instance="first"}', values: 0x40}
+      - {series: 'nereid_problems{instance="first", kind="marker_failed", severity="error"}', values: 1x36 stale}
+      - {series: 'nereid_problems{instance="second", kind="marker_failed", severity="error"}', values: _x38 1x2}
+      - {series: 'nereid_problems{instance="first", kind="ranges_unavailable", severity="critical"}', values: 1x40}
+      - {series: 'nereid_problems{instance="first", kind="links_relayed", severity="warning"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (kind, severity) (ALERTS{alertstate="firing", alertname=~"NereidStatus.*"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{kind="ranges_unavailable", severity="critical"}', value: 1}
+          - {labels: '{kind="marker_failed", severity="warning"}', value: 1}
+          - {labels: '{kind="links_relayed", severity="info"}', value: 1}
