@@ -73,6 +73,9 @@ func (file *File) Close(ctx context.Context) error {
 	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file })
 }
 
+// IsClosed reports whether Close has been called.
+func (file *File) IsClosed() bool { return file.isClosed.Load() }
+
 func (file *File) checkOpen() error {
 	if file.isClosed.Load() {
 		return fmt.Errorf("file %#x is closed: %w", file.GetInode(), syscall.EBADF)

@@ -60,6 +60,8 @@ type lockHolder struct {
 	isReleased bool
 	// isAttached reports that one of its requests had Lock.IsAttachment.
 	isAttached bool
+	// closeNumbers has the closes of file that are announced. See lock_close.go.
+	closeNumbers []uint32
 }
 
 // lockRelease removes the locks of an owner.
@@ -92,15 +94,15 @@ func (file *File) FindConflictingLock(ctx context.Context, lock Lock) (*Lock, er
 	if err := file.validateLock(lock); err != nil {
 		return nil, err
 	}
-	value, err := file.fileSystem.kv.Get(ctx, file.GetInode(), schema.LockTableKey())
-	if err != nil {
-		return nil, err
-	}
-	table, err := locktable.Decode(value.GetData())
-	if err != nil {
-		return nil, err
-	}
 	sessionID := file.fileSystem.session.id.Load()
+	table, tableTimestamp, err := file.readLockTable(ctx)
+	if marks := table.ListDecidingMarks(lock.makeRequest(sessionID)); err == nil && marks != nil {
+		file.waitForCloses(ctx, lock, marks, tableTimestamp)
+		table, _, err = file.readLockTable(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
 	held := table.FindConflict(lock.makeRequest(sessionID))
 	if held == nil {
 		return nil, nil
@@ -110,6 +112,15 @@ func (file *File) FindConflictingLock(ctx context.Context, lock Lock) (*Lock, er
 		conflict.Owner, conflict.ProcessID = held.Owner.ID, held.ProcessID
 	}
 	return conflict, nil
+}
+
+func (file *File) readLockTable(ctx context.Context) (_ locktable.Table, timestamp int64, _ error) {
+	value, err := file.fileSystem.kv.Get(ctx, file.GetInode(), schema.LockTableKey())
+	if err != nil {
+		return nil, 0, err
+	}
+	table, err := locktable.Decode(value.GetData())
+	return table, value.GetTimestamp(), err
 }
 
 // SetLock acquires, converts or releases a lock. On a conflict it returns EAGAIN,
@@ -140,6 +151,9 @@ func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
 	tableTimestamp, err := file.attemptLock(ctx, lock, waits)
 	if waits && GetErrno(err) == syscall.EAGAIN {
 		err = file.waitForLock(ctx, lock, tableTimestamp, detection)
+	} else if marks := getDecidingMarks(err); marks != nil {
+		file.waitForCloses(ctx, lock, marks, tableTimestamp)
+		_, err = file.attemptLock(ctx, lock, false)
 	}
 	return err
 }
@@ -204,7 +218,7 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 		file.recordSharedMemoryUser(request.Owner, lock)
 	}
 	if err == nil && hasConflict {
-		err = fmt.Errorf("another owner has a lock on inode %#x: %w", file.GetInode(), syscall.EAGAIN)
+		err = &lockConflictError{file.GetInode(), table.ListDecidingMarks(request)}
 	}
 	return timestamp, err
 }
@@ -260,7 +274,8 @@ func (f *FileSystem) updateOwnLocks(ctx context.Context, open *openInode, sessio
 			for _, release := range released {
 				table = table.RetainIntervals(release.owner, f.openTable.listRetainedLocks(open, release))
 			}
-			return change(a, table)
+			table, err := change(a, table)
+			return table.ReplaceCloseMarks(sessionID, f.openTable.listCloseMarks(open, sessionID)), err
 		})
 		return err
 	})

@@ -25,6 +25,7 @@ type openTable struct {
 	inodes     map[uint64]*openInode
 	// sharedMemoryUsers can include former users.
 	sharedMemoryUsers []sharedMemoryUser
+	lastCloseNumber   uint32
 }
 
 // openInode is shared by all handles of an inode. It is in the table while it

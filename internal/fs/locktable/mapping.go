@@ -64,7 +64,7 @@ func (l Lock) isClaim() bool { return l.Type == mappingClaim }
 func (l Lock) isClaimOf(sessionID uint64) bool { return l.isClaim() && l.Owner.SessionID == sessionID }
 
 func (l Lock) isRecordLockOf(sessionID uint64) bool {
-	return !l.isClaim() && !l.Owner.IsFlock && l.Owner.SessionID == sessionID
+	return l.isGranted() && !l.Owner.IsFlock && l.Owner.SessionID == sessionID
 }
 
 // RemoveUnusedClaims returns the table without the claims whose sessions have no record lock.

@@ -102,6 +102,7 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		s.getCache(handle.node).RecordRequest(input.Pid)
 		handle.transfers.RecordClose()
+		defer s.announceClose(ctx, input.Pid, handle)
 		storeError := handle.mapping.SyncStores(ctx, mapping.AtClose)
 		return errors.Join(handle.file.Flush(ctx), storeError, handle.file.ReleaseLocks(ctx, input.LockOwner))
 	})

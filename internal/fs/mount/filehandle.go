@@ -30,8 +30,9 @@ type fileHandle struct {
 	isBuffered bool
 	transfers  *transfer.File
 	// mapping is nil if the kernel lacks mapping inodes.
-	mapping    *mapping.Handle
-	attachment attachmentState
+	mapping          *mapping.Handle
+	attachment       attachmentState
+	descriptionLocks descriptionLocks
 }
 
 // gateFile is an open file description that the kernel has made for an event of the read gate.

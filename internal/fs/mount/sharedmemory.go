@@ -44,6 +44,7 @@ func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandl
 		lock.MappingID, lock.IsMappingPending = handle.node.Inode, true
 	}
 	lock.IsAttachment = handle.attachment.isAttachment(lock)
+	s.recordLockRequest(threadID, handle, lock)
 	err := handle.file.SetLock(ctx, lock, waits)
 	handle.attachment.recordLockCall(lock, err)
 	// The stores are lost whether or not the lock stays, and most programs ignore the result of an unlock.

@@ -3,6 +3,7 @@ package caller
 import "golang.org/x/sys/unix"
 
 const (
+	systemCallDup2   = unix.SYS_DUP2
 	systemCallAccess = unix.SYS_ACCESS
 	systemCallOpen   = unix.SYS_OPEN
 	systemCallRename = unix.SYS_RENAME

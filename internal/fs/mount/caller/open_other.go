@@ -9,6 +9,7 @@ const (
 	systemCallStat   = -4
 	systemCallLstat  = -5
 	systemCallAccess = -6
+	systemCallDup2   = -7
 )
 
 var legacyPermissionOnlyCalls, legacyUncheckedTargetCalls, legacyOtherPathCalls []int64

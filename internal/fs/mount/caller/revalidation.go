@@ -38,16 +38,10 @@ func (i *Inspector) readStack(threadID uint32, functionNames ...string) []byte {
 // WatchRevalidation takes a thread for which IsRevalidating has held. The result reports whether that
 // revalidation is certain to have ended: the thread has exited, is blocked elsewhere, or has run for too long.
 func WatchRevalidation(threadID uint32) (hasEnded func() bool) {
-	var lastTickCount, increaseCount int64
+	hasRun := watchRunningTime(threadID)
 	return func() bool {
-		if _, err := unix.Getpgid(int(threadID)); errors.Is(err, unix.ESRCH) || isBlockedOutsideRevalidation(threadID) {
-			return true
-		}
-		// One increase of any size can be a pause of the virtual processor.
-		if tickCount, err := readTickCount(threadID); err == nil && tickCount > lastTickCount {
-			lastTickCount, increaseCount = tickCount, increaseCount+1
-		}
-		return increaseCount > runningTickCount
+		_, err := unix.Getpgid(int(threadID))
+		return errors.Is(err, unix.ESRCH) || isBlockedOutsideRevalidation(threadID) || hasRun()
 	}
 }
 
