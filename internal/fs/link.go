@@ -45,7 +45,7 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		if a.addMutations(addLink); mayBeUnnamed {
 			a.addMutations(buildRetentionEnd(inode))
 		}
-		link, err := a.linkToProject(access, entry.directory)
+		link, err := a.linkToProject(access, entry)
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -30,6 +29,10 @@ func (a *attempt) setProject(access accessRecord, project uint64) {
 	if access.isDirectory() {
 		changes = append(changes, kvclient.SetField(schema.AccessFieldConversionID, 1+rand.Int64N(math.MaxInt64)))
 		a.addMutations(kvclient.Put(schema.ConversionGroup, schema.ConversionKey(cmp.Or(project, access.project), inode), &wire.Value{}))
+		// A command waits for the keys of its own project, also for those that leave it for another.
+		if project != 0 && access.project != 0 && project != access.project {
+			a.addMutations(kvclient.Put(schema.ConversionGroup, schema.ConversionKey(access.project, inode), &wire.Value{}))
+		}
 	}
 	a.addMutations(kvclient.Update(inode, schema.AccessKey(), changes...), kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldProject, int64(project))))
 }
@@ -61,12 +64,13 @@ func (t *transactor) isConverting(ctx context.Context, projects ...uint64) (bool
 	return false, err
 }
 
-// checkProjectChange decides whether inode may get a name in newProject. isTransferable reports that it is no directory and keeps no other name.
+// checkProjectChange decides whether inode may get the name of destination, in another project. isTransferable reports that it is no directory and keeps no other name.
 // Nothing is refused during a conversion, because two directories of one tree can then have different projects.
-func (a *attempt) checkProjectChange(inode, oldProject, newProject uint64, isTransferable bool) error {
+func (a *attempt) checkProjectChange(inode, oldProject uint64, destination locatedEntry, isTransferable bool) error {
+	newProject := destination.directory.project
 	refusal := fmt.Errorf("inode %#x is a directory or has another name, and cannot move from project %#x to project %#x: %w", inode, oldProject, newProject, syscall.EXDEV)
 	if isTransferable {
-		if refusal = a.admitInode(inode, newProject); !errors.Is(refusal, syscall.EDQUOT) {
+		if refusal = a.admitInode(inode, destination); !errors.Is(refusal, syscall.EDQUOT) {
 			return refusal
 		}
 	}
@@ -76,9 +80,10 @@ func (a *attempt) checkProjectChange(inode, oldProject, newProject uint64, isTra
 	return refusal
 }
 
-// moveToProject follows the move of the inode of source to directory, and returns its new entry. A
+// moveToProject follows the move of the inode of source to destination, and returns its new entry. A
 // conversion could miss an entry that moves, also within its directory, so the move converts it.
-func (a *attempt) moveToProject(source locatedEntry, directory accessRecord) (Entry, error) {
+func (a *attempt) moveToProject(source, destination locatedEntry) (Entry, error) {
+	directory := destination.directory
 	moved, changesProject := source.Entry, source.directory.project != directory.project
 	if !changesProject && source.directory.conversionID == 0 {
 		return moved, nil
@@ -86,14 +91,14 @@ func (a *attempt) moveToProject(source locatedEntry, directory accessRecord) (En
 	if source.isDirectory() {
 		access, err := a.getAccess(source.Inode)
 		if err == nil && changesProject {
-			err = a.checkProjectChange(source.Inode, source.directory.project, directory.project, false)
+			err = a.checkProjectChange(source.Inode, source.directory.project, destination, false)
 		}
 		a.inheritProject(access, directory)
 		return moved, err
 	}
 	names, err := a.getFileNames(source.Inode)
 	if err == nil && changesProject {
-		err = a.checkProjectChange(source.Inode, source.directory.project, directory.project, names.linkCount == 1)
+		err = a.checkProjectChange(source.Inode, source.directory.project, destination, names.linkCount == 1)
 	}
 	if err == nil {
 		moved.nameGroupID = a.moveName(names, source.nameGroupID, directory.project)
@@ -101,9 +106,9 @@ func (a *attempt) moveToProject(source locatedEntry, directory accessRecord) (En
 	return moved, err
 }
 
-// linkToProject follows the addition of a link in directory to the inode of access, and returns its entry.
-func (a *attempt) linkToProject(access, directory accessRecord) (Entry, error) {
-	link := Entry{Inode: access.inode, Type: access.getType()}
+// linkToProject follows the addition of a link at destination to the inode of access, and returns its entry.
+func (a *attempt) linkToProject(access accessRecord, destination locatedEntry) (Entry, error) {
+	directory, link := destination.directory, Entry{Inode: access.inode, Type: access.getType()}
 	if access.project == directory.project {
 		// A file with names in several projects is never counted outside of all.
 		if access.project == 0 {
@@ -114,8 +119,8 @@ func (a *attempt) linkToProject(access, directory accessRecord) (Entry, error) {
 		}
 	}
 	names, err := a.getFileNames(access.inode)
-	if err == nil && !slices.Contains(names.listProjects(), directory.project) {
-		err = a.checkProjectChange(access.inode, access.project, directory.project, names.linkCount == 0)
+	if err == nil && !names.mayHaveNameIn(directory.project) {
+		err = a.checkProjectChange(access.inode, access.project, destination, names.linkCount == 0)
 	}
 	if err == nil {
 		names.linkCount++

@@ -101,16 +101,18 @@ func (a *attempt) convertEntry(directory accessRecord, listed Entry) error {
 	return nil
 }
 
-// ResetNameCounts makes all names of the file inode count for its project. RestartConversion then corrects those in other projects.
-func (t *ProjectTable) ResetNameCounts(ctx context.Context, inode uint64) error {
-	_, err := t.transactor.runTransaction(ctx, inode, func(a *attempt) error {
-		value, err := a.getValue(makeAccessKey(inode))
-		if value != nil {
-			a.addMutations(kvclient.Delete(inode, schema.NameCountsKey()), buildSpanFlagUpdate(inode, 0))
+// ResetNameCounts makes all names of each of the files count for its project. RestartConversion then corrects those in other projects.
+func (t *ProjectTable) ResetNameCounts(ctx context.Context, inodes []uint64) error {
+	for batch := range slices.Chunk(inodes, conversionBatchLength) {
+		var operations []*wire.Operation
+		for _, inode := range batch {
+			operations = append(operations, kvclient.Delete(inode, schema.NameCountsKey()), buildSpanFlagUpdate(inode, 0).WithGuards(kvclient.Exists()))
 		}
-		return err
-	})
-	return err
+		if _, err := t.transactor.kv.Commit(ctx, &wire.Transaction{AnchorGroup: batch[0], Operations: operations}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RestartConversion makes the entries of directory get its project again.

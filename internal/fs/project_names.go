@@ -85,6 +85,10 @@ func (n *fileNames) listProjects() (projects []uint64) {
 	return projects
 }
 
+func (n *fileNames) mayHaveNameIn(project uint64) bool {
+	return n.isUncounted && n.linkCount > 1 || slices.Contains(n.listProjects(), project)
+}
+
 func (n *fileNames) leaveGroup(groupID int64) {
 	if index := n.findGroup(groupID); index >= 0 {
 		if n.groups[index].count--; n.groups[index].count <= 0 {

@@ -137,13 +137,15 @@ func TestFsckRepairsLinkedFilesThatAnEarlierReleaseChargedWrongly(t *testing.T) 
 			}))
 		}
 		require.Len(t, cluster.listProblems(), 2)
+		require.NoError(t, client.tryLink(shared, "/before the repair"))
 		require.NoError(t, fsck.Repair(t.Context(), cluster.kv, func(string) {}))
 		cluster.waitForConversions()
 		require.Empty(t, cluster.listProblems())
 		require.Equal(t, []uint64{project, 0, project}, []uint64{cluster.readChargedProject(escaped), cluster.readChargedProject(departed), cluster.readChargedProject(shared)})
 
-		require.NoError(t, quota.NewCatalog(cluster.kv).DeleteQuota(t.Context(), "/project"))
-		require.Zero(t, cluster.readProjectUsage(project))
+		require.NoError(t, client.tryLink(shared, "/after the repair"))
+		client.unlinkPath("/project/c")
+		require.Zero(t, cluster.readChargedProject(shared))
 		require.Empty(t, cluster.listProblems())
 	})
 }

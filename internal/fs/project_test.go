@@ -314,3 +314,23 @@ func TestFsckFindsAndRepairsWrongAccounting(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletionOfAQuotaInsideAnotherProjectWaitsForItsConversion(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		outer, inner := client.makeDirectory("/outer"), client.makeDirectory("/inner")
+		client.makeDirectory("/inner/directory")
+		client.writeFile("/inner/directory/file", make([]byte, 10))
+		cluster.setQuota("/inner", 0, 0)
+		cluster.setQuota("/outer", 0, 0)
+		cluster.WaitUntil("a rename during a conversion nests the projects", func() bool {
+			require.NoError(t, fs.NewProjectTable(cluster.kv).RestartConversion(t.Context(), outer))
+			return client.tryRename("/inner", "/outer/inner", 0) == nil
+		})
+		cluster.waitForConversions()
+
+		require.NoError(t, quota.NewCatalog(cluster.kv).DeleteQuota(t.Context(), "/outer/inner"))
+		require.Zero(t, cluster.readProjectUsage(inner))
+		require.Equal(t, makeUsage(10, 4), cluster.readProjectUsage(outer))
+	})
+}

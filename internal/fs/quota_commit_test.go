@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -127,5 +128,47 @@ func TestClientThatMissedItsHeartbeatsObeysTheCurrentQuota(t *testing.T) {
 		cluster.openClient().writeFile("/project/other", make([]byte, 1000))
 		time.Sleep(enforcementTimeout)
 		assertErrno(t, syscall.EDQUOT, writeAt(t, file, []byte("a"), 0))
+	})
+}
+
+func TestReservationsOfBytesThatHaveLeftRefuseNoCall(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		spooler, client := cluster.openClient(), cluster.openClient()
+		client.makeDirectory("/project")
+		cluster.setQuota("/project", 8*mebibyte, 0)
+		client.writeFile("/small", make([]byte, mebibyte))
+		client.writeFile("/large", make([]byte, 7*mebibyte))
+		var isFinished atomic.Bool
+		var spooling sync.WaitGroup
+		spooling.Go(func() {
+			for !isFinished.Load() {
+				if spooler.tryRename("/small", "/project/small", 0) == nil {
+					assert.NoError(t, spooler.tryRename("/project/small", "/small", 0))
+				}
+				time.Sleep(150 * time.Millisecond)
+			}
+		})
+		time.Sleep(enforcementTimeout)
+		startTime := time.Now()
+		assert.NoError(t, client.tryRename("/large", "/project/large", 0))
+		assert.Less(t, time.Since(startTime), 9*time.Second, "virtual time")
+		isFinished.Store(true)
+		spooling.Wait()
+	})
+}
+
+func TestRenameIntoAProjectNeedsOnlyTheBytesBeyondTheReplacedFile(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		client.makeDirectory("/project")
+		cluster.setQuota("/project", 4*mebibyte, 0)
+		client.writeFile("/project/data", make([]byte, 3*mebibyte))
+		client.writeFile("/small", make([]byte, 2*mebibyte))
+		client.writeFile("/large", make([]byte, 5*mebibyte))
+		time.Sleep(enforcementTimeout)
+		assertErrno(t, syscall.EDQUOT, client.tryRename("/large", "/project/data", 0))
+		require.NoError(t, client.tryRename("/small", "/project/data", fs.RenameExchange))
+		time.Sleep(enforcementTimeout)
+		require.NoError(t, client.tryRename("/small", "/project/data", 0))
 	})
 }

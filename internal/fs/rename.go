@@ -183,7 +183,7 @@ func (a *attempt) moveEntry(credentials Credentials, source, destination located
 		access.parent = destination.directory.inode
 		a.putAccess(access)
 	}
-	moved, err := a.moveToProject(source, destination.directory)
+	moved, err := a.moveToProject(source, destination)
 	a.setEntry(destination, moved)
 	a.addMutations(buildStatUpdate(source.Inode))
 	return err

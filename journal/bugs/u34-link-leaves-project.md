@@ -14,6 +14,6 @@ Found by an independent test.
 | Search the project for another name at each unlink | One walk of the tree for each removed link |
 | Record every name in the inode | Every rename would have to read the inode |
 
-**Cost.** An unlink or a link in a project has one more condition, and no further request. A conversion reads two more keys for each entry. The disk version stays 4: the key and the entry's field are optional. A file that an earlier release has flagged has no counts, so it still stays in a project that has lost its last name, until `fsck --repair`.
+**Cost.** An unlink or a link in a project has one more condition, and no further request. A conversion reads two more keys for each entry. The disk version stays 4: the key and the entry's field are optional. A file that an earlier release has flagged has no counts until `fsck --repair`, so until then it can be linked anywhere, and stays in a project that has lost its last name. The first version refused those links, and counted only the files that were already wrong; an independent test found both (T432).
 
 **Tests.** `TestFileWithLinksFromBeforeItsProjectCannotLeaveIt`, `TestFileCountsForAProjectThatHasOneOfItsNames`, `TestRandomLinksDuringConversionsKeepEveryFileInAProjectOfItsNames`, `TestFsckRepairsLinkedFilesThatAnEarlierReleaseChargedWrongly`, `quota_limit_bypassed.py` with `TRIGGER=link`.

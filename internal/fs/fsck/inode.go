@@ -49,6 +49,7 @@ type groupSummary struct {
 	access, stat            *wire.Value
 	lockSessionIDs          []uint64
 	hasOrphanRecord         bool
+	hasNameCounts           bool
 	entryCount, extentCount int64
 	// endOffset is the end offset of the last extent.
 	endOffset int64
@@ -66,6 +67,8 @@ func (g *groupSummary) addRow(row *wire.Row) {
 		g.hasOrphanRecord = true
 	case bytes.Equal(row.Key, schema.LockTableKey()):
 		g.lockSessionIDs = fs.ListLockSessions(row.Value)
+	case bytes.Equal(row.Key, schema.NameCountsKey()):
+		g.hasNameCounts = true
 	case isEntry(row):
 		g.entryCount++
 	case bytes.HasPrefix(row.Key, wire.ExtentPrefix(schema.StatKey())):

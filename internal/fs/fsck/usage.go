@@ -22,7 +22,7 @@ type accounting struct {
 
 	// checker.inodeMutex guards the next fields, which hold the damage.
 	miscountedInodes       []uint64
-	misplacedFiles         []uint64
+	uncountedFiles         []uint64
 	projectsWithoutQuota   []uint64
 	quotasWithoutProject   []uint64
 	unconvertedDirectories map[uint64]bool
@@ -67,6 +67,10 @@ func (c *checker) checkAccount(group groupSummary, record *inodeRecord) {
 		c.reportProblem(KindWrongUsage, group.inode, "it is not counted for its owner %d in its project %#x", expected.UserID, expected.Project)
 		a.miscountedInodes = append(a.miscountedInodes, group.inode)
 	}
+	// That is no problem in a file of an earlier release, but its project would not follow the removal of a name.
+	if record.maySpanProjects && !group.hasNameCounts {
+		a.uncountedFiles = append(a.uncountedFiles, group.inode)
+	}
 	if record.isConverting && !a.awaitsConversion[group.inode] {
 		c.reportProblem(KindWrongProject, group.inode, "the conversion of its entries to project %#x has been lost", record.project)
 		a.unconvertedDirectories[group.inode] = true
@@ -98,7 +102,7 @@ func (r *inodeRecord) spansProjects() bool { return r.maySpanProjects && r.proje
 func (c *checker) checkFileProject(record *inodeRecord) {
 	if record.spansProjects() && record.nameCount > 0 && !record.hasNameInProject {
 		c.reportProblem(KindWrongProject, record.number, "it has project %#x, which has none of its %d names", record.project, record.nameCount)
-		c.accounting.misplacedFiles = append(c.accounting.misplacedFiles, record.number)
+		c.accounting.uncountedFiles = append(c.accounting.uncountedFiles, record.number)
 	}
 }
 
@@ -123,8 +127,8 @@ func (r *repairer) repairAccounting(ctx context.Context) error {
 		}
 	}
 	// The next pass finds the directories of these files unconverted.
-	for _, inode := range a.misplacedFiles {
-		if err := r.recordRepair(fmt.Sprintf("started to count the names of inode %#x again", inode), projects.ResetNameCounts(ctx, inode)); err != nil {
+	if inodes := slices.Compact(slices.Sorted(slices.Values(a.uncountedFiles))); len(inodes) > 0 {
+		if err := r.recordRepair(fmt.Sprintf("started to count the names of %d linked files by project", len(inodes)), projects.ResetNameCounts(ctx, inodes)); err != nil {
 			return err
 		}
 	}
