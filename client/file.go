@@ -99,7 +99,7 @@ func (f *File) runPositionedCall(operation string, call func() error) error {
 func (f *File) Stat() (iofs.FileInfo, error) {
 	var attributes *fs.Attributes
 	if err := f.runCall("stat", func() (err error) {
-		attributes, err = f.client.fileSystem.GetAttributes(f.ctx, f.inode)
+		attributes, err = f.client.fileSystem.ObserveAttributes(f.ctx, f.inode)
 		return err
 	}); err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 		case io.SeekCurrent:
 			offset += f.offset
 		case io.SeekEnd:
-			attributes, err := f.client.fileSystem.GetAttributes(f.ctx, f.inode)
+			attributes, err := f.client.fileSystem.ObserveAttributes(f.ctx, f.inode)
 			if err != nil {
 				return err
 			}

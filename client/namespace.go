@@ -15,14 +15,20 @@ import (
 
 // Stat describes the file at path, following a symbolic link.
 func (c *Client) Stat(ctx context.Context, path string) (iofs.FileInfo, error) {
-	attributes, err := c.fileSystem.ResolvePath(ctx, c.credentials, path, true)
-	return newFileInfo("stat", path, attributes, err)
+	return c.describePath(ctx, "stat", path, true)
 }
 
 // Lstat describes the file at path. It does not follow a symbolic link in the last component.
 func (c *Client) Lstat(ctx context.Context, path string) (iofs.FileInfo, error) {
-	attributes, err := c.fileSystem.ResolvePath(ctx, c.credentials, path, false)
-	return newFileInfo("lstat", path, attributes, err)
+	return c.describePath(ctx, "lstat", path, false)
+}
+
+func (c *Client) describePath(ctx context.Context, operation, path string, followsSymlink bool) (iofs.FileInfo, error) {
+	attributes, err := c.fileSystem.ResolvePath(ctx, c.credentials, path, followsSymlink)
+	if err == nil {
+		err = c.fileSystem.UpdateOtherMappings(ctx, attributes)
+	}
+	return newFileInfo(operation, path, attributes, err)
 }
 
 // ReadLink returns the target of the symbolic link at path.

@@ -36,6 +36,8 @@ type Attributes struct {
 	IsImmutable bool
 	// Version differs after any change to the inode. See FileSystem.WatchInode.
 	Version int64
+	// writableCacheCount is schema.StatFieldWritableCacheCount.
+	writableCacheCount int64
 }
 
 // IsDirectory reports whether the inode is a directory.
@@ -141,6 +143,8 @@ func makeAttributes(access accessRecord, stat *wire.Value) *Attributes {
 		BirthTime:      time.Unix(0, stat.GetField(schema.StatFieldBirthTime)),
 		IsImmutable:    access.isImmutable,
 		Version:        stat.GetTimestamp(),
+
+		writableCacheCount: stat.GetField(schema.StatFieldWritableCacheCount),
 	}
 	if attributes.IsSymlink() {
 		attributes.Size = int64(len(access.target))

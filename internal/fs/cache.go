@@ -99,8 +99,9 @@ func (f *FileSystem) WaitForCaches(ctx context.Context, pending *PendingChange) 
 	return f.kv.WaitForSubscribers(ctx, pending)
 }
 
-// RemoveCache undoes AddCache.
+// RemoveCache undoes AddCache and BeginWritableCache.
 func (s *CacheSet) RemoveCache(cache Cache) {
+	s.endWritableCache(cache)
 	s.open.cacheMutex.Lock()
 	defer s.open.cacheMutex.Unlock()
 	caches := slices.DeleteFunc(slices.Clone(*s.caches.Load()), func(other Cache) bool { return other == cache })

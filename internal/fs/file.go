@@ -97,6 +97,25 @@ func (file *File) checkWritable() error { return file.checkAccessMode(syscall.O_
 // View is a snapshot of a span of a file. It is safe for concurrent use.
 type View struct {
 	*content.View
+	// observer is nil if no program sees the bytes.
+	observer *File
+}
+
+// ReadAt is content.View.ReadAt, followed by FileSystem.UpdateOtherMappings.
+func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
+	return v.ReadDeferred(ctx, destination, offset, nil)
+}
+
+// ReadDeferred is ReadAt that leaves parts of destination to copies, which must be nil or empty.
+func (v *View) ReadDeferred(ctx context.Context, destination []byte, offset int64, copies *buffer.DeferredCopies) (int, error) {
+	length, err := v.View.ReadDeferred(ctx, destination, offset, copies)
+	if err == nil {
+		err = v.updateOtherMappings(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return length, nil
 }
 
 // GetSize returns the size of the whole file in the snapshot. It is best called
@@ -108,7 +127,8 @@ func (v *View) GetContentVersion() ContentVersion {
 	return ContentVersion{Timestamp: v.GetHeader().GetTimestamp(), Length: v.GetSize()}
 }
 
-// OpenViewWithoutReadahead is OpenView of a regular file for a snapshot that is seldom read. It leaves the file's readahead as it is.
+// OpenViewWithoutReadahead is OpenView of a regular file for a snapshot that is seldom read. It leaves the file's
+// readahead as it is, and its reads wait for no mapping.
 func (file *File) OpenViewWithoutReadahead(ctx context.Context, offset, length int64) (*View, error) {
 	if err := file.checkReadable(); err != nil {
 		return nil, err
@@ -117,7 +137,7 @@ func (file *File) OpenViewWithoutReadahead(ctx context.Context, offset, length i
 	if err != nil {
 		return nil, err
 	}
-	return &View{view}, nil
+	return &View{View: view}, nil
 }
 
 // OpenView returns a snapshot of [offset, offset+length). The caller must Close it.
@@ -144,7 +164,7 @@ func (file *File) openView(ctx context.Context, offset, length int64, needsHeade
 	if err != nil {
 		return nil, err
 	}
-	return &View{view}, nil
+	return &View{view, file}, nil
 }
 
 // ReadAt fills destination from one snapshot. At the end of the file, it
@@ -299,14 +319,20 @@ func (file *File) Seek(ctx context.Context, offset int64, whence int) (int64, er
 	if err := file.checkOpen(); err != nil {
 		return 0, err
 	}
-	switch whence {
-	case unix.SEEK_DATA:
-		return file.fileSystem.content.SeekData(ctx, file.GetInode(), offset)
-	case unix.SEEK_HOLE:
-		return file.fileSystem.content.SeekHole(ctx, file.GetInode(), offset)
-	default:
+	seek := file.fileSystem.content.SeekData
+	if whence == unix.SEEK_HOLE {
+		seek = file.fileSystem.content.SeekHole
+	} else if whence != unix.SEEK_DATA {
 		return 0, fmt.Errorf("whence %d is neither SEEK_DATA nor SEEK_HOLE: %w", whence, syscall.EINVAL)
 	}
+	offset, seekError := seek(ctx, file.GetInode(), offset)
+	// ENXIO also reveals a change.
+	if seekError == nil || errors.Is(seekError, syscall.ENXIO) {
+		if _, err := file.fileSystem.ObserveAttributes(ctx, file.GetInode()); err != nil {
+			return 0, err
+		}
+	}
+	return offset, seekError
 }
 
 // CopyRange copies from one snapshot of source in one atomic write, and returns
@@ -319,6 +345,9 @@ func (file *File) CopyRange(ctx context.Context, credentials Credentials, source
 	}
 	defer view.Close()
 	length = min(length, max(view.GetSize()-sourceOffset, 0))
+	if err := view.updateOtherMappings(ctx); err != nil {
+		return 0, err
+	}
 	// The kernel misses this case when two names or two appenders give the file two kernel inodes.
 	if source.GetInode() == file.GetInode() && offset < sourceOffset+length && sourceOffset-length < offset {
 		return 0, fmt.Errorf("copy of %d bytes from offset %d to offset %d of one file overlaps: %w", length, sourceOffset, offset, syscall.EINVAL)

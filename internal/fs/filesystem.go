@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/diskcache"
 	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/fs/content"
@@ -42,6 +43,10 @@ type FileSystem struct {
 	prefetcher  *prefetcher
 
 	recordLockOwners recordLockOwners
+	// countDecrements runs the commits of CacheSet.endWritableCache.
+	countDecrements       *concurrent.Group
+	countContext          context.Context
+	cancelCountDecrements context.CancelFunc
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
@@ -68,6 +73,8 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 		prefetcher:     newPrefetcher(config.KV),
 		stopBackground: stop,
 	}
+	fileSystem.countDecrements, _ = concurrent.NewGroup()
+	fileSystem.countContext, fileSystem.cancelCountDecrements = context.WithCancel(context.Background())
 	fileSystem.limits = &clientSession.limits
 	fileSystem.allocator = newInodeAllocator(config.KV, fileSystem.openTable)
 	fileSystem.delegations = delegation.NewManager(delegation.Config{KV: config.KV, Store: fileSystem.content, HasProjects: fileSystem.limits.hasProjects, Logger: logger})
@@ -89,6 +96,7 @@ func getLogger(logger *slog.Logger) *slog.Logger {
 // unavailable, the session expires instead.
 func (f *FileSystem) Close() {
 	f.closeOnce.Do(func() {
+		f.finishCountDecrements()
 		f.delegations.Close()
 		f.stopBackground()
 		f.background.Wait()

@@ -58,7 +58,7 @@ func (file *File) finishOpen(ctx context.Context, credentials Credentials, acces
 	}
 	file.isDirectory = access.isDirectory()
 	if file.flags&syscall.O_TRUNC == 0 {
-		return attributes, nil
+		return file.flushOtherMappings(ctx, attributes)
 	}
 	return file.fileSystem.SetAttributes(ctx, credentials, access.inode, AttributeChanges{Size: new(int64)})
 }

@@ -41,6 +41,7 @@ type openInode struct {
 	// cacheMutex guards cacheSet, which is nil while the inode has no Cache.
 	cacheMutex sync.Mutex
 	cacheSet   *CacheSet
+	writable   writableCacheState
 	merges     mergeQueue
 	batches    batchQueue
 	// project is nil until a write has needed it.

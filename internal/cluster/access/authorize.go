@@ -72,7 +72,7 @@ func isReaderRequest(request *wire.RangeRequest, ownerID uint64) bool {
 	case nil, *wire.RangeRequest_ReadBytes, *wire.RangeRequest_Hold, *wire.RangeRequest_Checksum, *wire.RangeRequest_Usage, *wire.RangeRequest_Settle:
 		return true
 	case *wire.RangeRequest_Watch:
-		return body.Watch.GetPendingChange() == nil
+		return body.Watch.GetPendingChange() == nil || body.Watch.PendingChange.CacheRequest != nil
 	case *wire.RangeRequest_Read:
 		return body.Read.GetLeaseClientId() == 0 || isOwned(body.Read.LeaseClientId)
 	case *wire.RangeRequest_Transaction:

@@ -43,27 +43,41 @@ func TestSpliceOfGrowingFileNeverEndsInZeros(t *testing.T) {
 	})
 }
 
-// Another client reads the write, and tells the storing thread before the mount has got its update.
-func TestStoreThatFollowsAWriteObservedElsewhereSurvives(t *testing.T) {
+// A mapping of another mount, which can take stores too, shows the write before this mount has got its update.
+func TestStoreThatFollowsAWriteInAnotherWritableMappingSurvives(t *testing.T) {
 	update, store := newEvent(), newEvent()
 	file, mapping := startUpdatedFile(t, 0, func(*remoteFile, []byte, func()) error {
 		update.signal()
 		store.wait(t, "store")
 		return nil
 	})
+	_, otherMapping := mapForWriting(t, file.startOtherMount(t), len(mapping))
 	var change fs.PendingChange
 	file.commitWithoutWait(t, &change, []byte("REQ"))
 	update.wait(t, "update")
-	data := make([]byte, len("REQ"))
-	require.NoError(t, getError(file.writer.ReadAt(t.Context(), data, 0)))
-	require.Equal(t, "REQ", string(data))
+	requireMapped(t, []byte("REQ"), otherMapping[:len("REQ")])
 	copyInKernel(t, mapping, []byte("ack"))
 	store.signal()
 	require.NoError(t, openFileSystem(t, file.cluster).WaitForCaches(t.Context(), &change))
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-	knownbug.ExpectFailure(t, "U51", func() error {
+	// An expiry of the delayed update also keeps the store.
+	knownbug.ExpectIntermittentFailure(t, "U51", func() error {
 		if data := readAt(t, openFile(t, file.path, unix.O_RDONLY), len("ack"), 0); string(data) != "ack" {
 			return fmt.Errorf("the file has %q after msync", data)
+		}
+		return nil
+	})
+}
+
+// The reader has opened the file before the store, and only a marker tells it that the file is complete.
+func TestEarlierDescriptorElsewhereReadsUnsyncedStores(t *testing.T) {
+	file, _, _ := startDirtyFile(t)
+	data := make([]byte, len("new"))
+	require.NoError(t, getError(file.writer.ReadAt(t.Context(), data, 0)))
+	// The kernel's own writeback can precede that read.
+	knownbug.ExpectIntermittentFailure(t, "U4", func() error {
+		if string(data) != "new" {
+			return fmt.Errorf("another client reads %q", data)
 		}
 		return nil
 	})

@@ -42,7 +42,9 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 	}
 	attributes, err := s.readFileAttributes(ctx, threadID, target)
 	if err == nil && !ignoresStores {
-		err = s.mappings.ShowChanges(ctx, target.Inode)
+		if err = s.fileSystem.UpdateOtherMappings(ctx, attributes); err == nil {
+			err = s.mappings.ShowChanges(ctx, target.Inode)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -75,6 +75,8 @@ const (
 	StatFieldMaySpanProjects
 	// StatFieldIsImmutable repeats AccessFieldIsImmutable.
 	StatFieldIsImmutable
+	// StatFieldWritableCacheCount is at least the number of clients whose mappings of the file can take stores.
+	StatFieldWritableCacheCount
 )
 
 // The fields of a directory entry.

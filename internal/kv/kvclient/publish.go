@@ -45,11 +45,16 @@ func (c *Client) WaitForSubscribers(ctx context.Context, pending *PendingChange)
 }
 
 func (c *Client) waitForChange(ctx context.Context, change *wire.Change) error {
-	watch := &wire.WatchRequest{PendingChange: change, WriterId: c.senderID}
-	if _, err := c.executeRequest(ctx, &wire.RangeRequest{Group: change.Group, Body: &wire.RangeRequest_Watch{Watch: watch}}); err != nil {
+	if err := c.watchSubscribers(ctx, change); err != nil {
 		return fmt.Errorf("wait for the subscribers of a committed change: %w", err)
 	}
 	return nil
+}
+
+func (c *Client) watchSubscribers(ctx context.Context, change *wire.Change) error {
+	watch := &wire.WatchRequest{PendingChange: change, WriterId: c.senderID}
+	_, err := c.executeRequest(ctx, &wire.RangeRequest{Group: change.Group, Body: &wire.RangeRequest_Watch{Watch: watch}})
+	return err
 }
 
 // publishChanges completes a commit that has made changes, of which other clients have yet to acknowledge pendingChanges.

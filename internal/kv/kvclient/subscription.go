@@ -76,6 +76,7 @@ type Subscription struct {
 	closeSequence uint64
 	extensionState
 	proxyState
+	writableState
 }
 
 // Subscribe starts a subscription to the header at key, which takes effect with Confirm.
@@ -142,7 +143,7 @@ func (s *Subscription) tryConfirm(observed wire.HeaderVersion, needsEveryChange 
 	defer s.mutex.Unlock()
 	s.observeVersion(observed)
 	s.needsEveryChange = s.needsEveryChange || needsEveryChange
-	return s.latest, s.isClosed || clock.Now().Before(s.expiry) && (!s.needsEveryChange || !s.mayBeGrowthOnly)
+	return s.latest, s.isClosed || clock.Now().Before(s.expiry) && (!s.needsEveryChange || !s.mayBeGrowthOnly) && (s.writableCache == nil || s.isKnownWritable)
 }
 
 // HasExpired reports whether the subscription is open, and writers may not be waiting for it.

@@ -51,7 +51,7 @@ func (s *Subscription) getRenewalInterval() time.Duration {
 
 // admitsProxy needs the mutex.
 func (s *Subscription) admitsProxy() bool {
-	return s.isHot && !s.isClosed && !s.isLeased && !s.hasOwnChange && s.desiredMargin <= wire.MaxProxiedExpiryMargin && !s.client.isUpstream()
+	return s.isHot && !s.isClosed && !s.isLeased && !s.hasOwnChange && s.writableCache == nil && s.desiredMargin <= wire.MaxProxiedExpiryMargin && !s.client.isUpstream()
 }
 
 // isOutdated reports whether the cache is in use without the latest version. It needs the mutex.

@@ -156,6 +156,9 @@ func (s *Subscription) beginRequest() *wire.Subscribe {
 		AcknowledgedLength:    s.acknowledged.Length,
 		IsGrowthOnly:          !s.needsEveryChange,
 		IsAdvancing:           s.isAdvancing(),
+		IsWritable:            s.writableCache != nil,
+		CompletedUpdateId:     s.updates.completedID,
+		CompletedFlushId:      s.flushes.completedID,
 	}
 }
 
@@ -195,7 +198,7 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 		} else if !s.isLeased && !endsExtension && expiry.Before(s.expiry) {
 			expiry = s.expiry
 		}
-		s.isLeased, s.mayBeGrowthOnly = false, request.IsGrowthOnly
+		s.isLeased, s.mayBeGrowthOnly, s.isKnownWritable = false, request.IsGrowthOnly, request.IsWritable
 		s.setExpiry(expiry)
 	}
 	s.observeResult(result)

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -38,9 +39,11 @@ func (s *Subscription) setSlowRefresh(progress *clock.CallProgress) {
 	s.slowRefresh = progress
 }
 
-// isAdvancing reports recent progress of a slow Refresh. It needs the mutex.
+// isAdvancing reports recent progress of a slow Refresh, or of a cache request. It needs the mutex.
 func (s *Subscription) isAdvancing() bool {
-	return s.slowRefresh != nil && time.Since(s.slowRefresh.GetLastTime()) < wire.SubscriptionDuration
+	return slices.ContainsFunc([]*clock.CallProgress{s.slowRefresh, s.updates.progress, s.flushes.progress}, func(progress *clock.CallProgress) bool {
+		return progress != nil && time.Since(progress.GetLastTime()) < wire.SubscriptionDuration
+	})
 }
 
 func (s *Subscription) acknowledgeByExpiry(ctx context.Context) {

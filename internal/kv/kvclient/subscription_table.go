@@ -55,6 +55,10 @@ func (c *Client) deliverChanges(nodeID uint64, changes []*wire.Change) {
 func (s *Subscription) deliverChange(change *wire.Change) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if change.CacheRequest != nil {
+		s.startCacheRequest(change.CacheRequest)
+		return !s.isClosed
+	}
 	s.observeVersion(change.GetVersion())
 	if change.GetVersion().IsAfter(s.awaited) {
 		s.awaited = change.GetVersion()

@@ -39,6 +39,7 @@ func (r *rangeServer) addSubscriber(read *wire.ReadRequest, key readlease.Key, r
 	case registration.Key != "" && r.registry.RecordGrant(registration, extension):
 		leaseDuration = min(leaseDuration+wire.SubscriptionGracePeriod, wire.SubscriptionDuration) + extension
 	}
+	request.IsWritable = request.IsWritable && !read.IsFromReader
 	r.store.leases.Subscribe(read.LeaseClientId, key, request, tenure, leaseDuration)
 	return leaseDuration
 }
@@ -86,7 +87,12 @@ func (r *rangeServer) publishChanges(ctx context.Context, transaction *wire.Tran
 }
 
 func (r *rangeServer) waitForSubscribers(ctx context.Context, writerID uint64, change *wire.Change) error {
-	defer r.store.leases.TrackChange(change, readlease.ReaderAcknowledgementTimeout)()
+	wait := r.store.leases.WaitForSubscribers
+	if change.CacheRequest != nil {
+		change.CacheRequest.Id, wait = r.store.leases.IssueCacheRequestID(), r.store.leases.WaitForWritableCaches
+	} else {
+		defer r.store.leases.TrackChange(change, readlease.ReaderAcknowledgementTimeout)()
+	}
 	for {
 		err := r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
 			// Subscribers would ignore every real change up to this version.
@@ -102,11 +108,13 @@ func (r *rangeServer) waitForSubscribers(ctx context.Context, writerID uint64, c
 			return err
 		}
 		interval, cancel := context.WithTimeout(ctx, leadershipCheckInterval)
-		err = r.store.leases.WaitForSubscribers(interval, writerID, change)
+		err = wait(interval, writerID, change)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		r.suspendOverdueRegistrations(change.Group, r.store.leases.Publish(writerID, change))
+		if change.CacheRequest == nil {
+			r.suspendOverdueRegistrations(change.Group, r.store.leases.Publish(writerID, change))
+		}
 	}
 }

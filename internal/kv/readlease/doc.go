@@ -19,7 +19,8 @@
 // then waits until each subscriber has acknowledged the change or has expired. A
 // subscription too is entered before its read takes a snapshot, so every write
 // either precedes the snapshot or finds the subscriber. See subscription.go, and
-// registration.go for the subscriptions that outlast their leader.
+// registration.go for the subscriptions that outlast their leader. A reader can
+// make the writable subscribers update or flush their caches (cache_request.go).
 //
 // Lock order: shard.mutex, then Table.holderMutex.
 package readlease

@@ -27,6 +27,9 @@ type subscriber struct {
 	isGrowthOnly bool
 	wasProxied   bool
 	isAdvancing  bool
+	// isWritable is also set while the client's state is unknown.
+	isWritable    bool
+	update, flush cacheRequestState
 	// updated, if not nil, is closed by the client's next request.
 	updated chan struct{}
 }
@@ -80,6 +83,9 @@ func (t *Table) Subscribe(clientID uint64, key Key, request *wire.Subscribe, ten
 		isGrowthOnly: request.IsGrowthOnly,
 		wasProxied:   request.WasProxied,
 		isAdvancing:  request.IsAdvancing,
+		isWritable:   request.IsWritable,
+		update:       cacheRequestState{completedID: request.CompletedUpdateId},
+		flush:        cacheRequestState{completedID: request.CompletedFlushId},
 	}
 	if request.IsCanceled {
 		entry.expiry = 0
@@ -93,7 +99,7 @@ func (t *Table) InheritSubscriber(clientID uint64, key Key, tenure Tenure, expir
 	defer s.mutex.Unlock()
 	entry := s.getSubscriber(key, clientID)
 	if entry.tenure != tenure {
-		*entry = subscriber{tenure: tenure, sequence: entry.sequence, expiry: entry.expiry, updated: entry.updated}
+		*entry = subscriber{tenure: tenure, sequence: entry.sequence, expiry: entry.expiry, isWritable: true, updated: entry.updated}
 	}
 	entry.expiry = max(entry.expiry, expiry)
 }
@@ -176,11 +182,16 @@ func (t *Table) watchSubscriber(ctx context.Context, clientID uint64, change *wi
 		return nil, 0
 	}
 	t.notifySubscriber(clientID, entry, change)
-	if entry.isAdvancing {
+	return entry.watchRequests(ctx), entry.expiry - now
+}
+
+// watchRequests returns s.updated, and passes the progress of the client to the call of ctx.
+func (s *subscriber) watchRequests(ctx context.Context) <-chan struct{} {
+	if s.isAdvancing {
 		clock.RecordProgress(ctx)
 	}
-	if entry.updated == nil {
-		entry.updated = make(chan struct{})
+	if s.updated == nil {
+		s.updated = make(chan struct{})
 	}
-	return entry.updated, entry.expiry - now
+	return s.updated
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -35,6 +37,8 @@ type Table struct {
 	clock  clock.Clock
 	seed   maphash.Seed
 	shards [shardCount]shard
+	// lastCacheRequestID is that of IssueCacheRequestID.
+	lastCacheRequestID atomic.Uint64
 
 	holderMutex sync.Mutex
 	holders     map[uint64]*holder
@@ -72,6 +76,7 @@ func (g grant) isOver(now time.Duration) bool {
 // NewTable returns an empty table. Its times are the times of source.ReadMonotonic.
 func NewTable(source clock.Clock) *Table {
 	t := &Table{clock: source, seed: maphash.MakeSeed(), holders: map[uint64]*holder{}}
+	t.lastCacheRequestID.Store(rand.Uint64()>>2 | 1<<62)
 	for index := range t.shards {
 		t.shards[index].keys = map[Key]*keyState{}
 		t.shards[index].spans = map[Key]*spanState{}

@@ -190,7 +190,7 @@ func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldRequest_Action.Descriptor instead.
 func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // RangeRequest is addressed to the range that contains group. Without a body,
@@ -1279,9 +1279,14 @@ type Subscribe struct {
 	// was_proxied reports that a writer may have been waiting for the client through a lease proxy.
 	WasProxied bool `protobuf:"varint,9,opt,name=was_proxied,json=wasProxied,proto3" json:"was_proxied,omitempty"`
 	// is_advancing reports recent progress of the client's work on a change, which restarts the timeouts of its writer.
-	IsAdvancing   bool `protobuf:"varint,10,opt,name=is_advancing,json=isAdvancing,proto3" json:"is_advancing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAdvancing bool `protobuf:"varint,10,opt,name=is_advancing,json=isAdvancing,proto3" json:"is_advancing,omitempty"`
+	// is_writable reports that the cache can hold changes that the store lacks, and so needs each CacheRequest.
+	IsWritable bool `protobuf:"varint,11,opt,name=is_writable,json=isWritable,proto3" json:"is_writable,omitempty"`
+	// These are the IDs of the last CacheRequest of each kind that the client has completed.
+	CompletedUpdateId uint64 `protobuf:"fixed64,12,opt,name=completed_update_id,json=completedUpdateId,proto3" json:"completed_update_id,omitempty"`
+	CompletedFlushId  uint64 `protobuf:"fixed64,13,opt,name=completed_flush_id,json=completedFlushId,proto3" json:"completed_flush_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1377,6 +1382,27 @@ func (x *Subscribe) GetIsAdvancing() bool {
 	return false
 }
 
+func (x *Subscribe) GetIsWritable() bool {
+	if x != nil {
+		return x.IsWritable
+	}
+	return false
+}
+
+func (x *Subscribe) GetCompletedUpdateId() uint64 {
+	if x != nil {
+		return x.CompletedUpdateId
+	}
+	return 0
+}
+
+func (x *Subscribe) GetCompletedFlushId() uint64 {
+	if x != nil {
+		return x.CompletedFlushId
+	}
+	return 0
+}
+
 // Change is a version of a header that a committed transaction has written and returned.
 type Change struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1385,7 +1411,9 @@ type Change struct {
 	Timestamp int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Length    int64                  `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// is_proxied is set if a node publishes the change as a lease proxy.
-	IsProxied     bool `protobuf:"varint,5,opt,name=is_proxied,json=isProxied,proto3" json:"is_proxied,omitempty"`
+	IsProxied bool `protobuf:"varint,5,opt,name=is_proxied,json=isProxied,proto3" json:"is_proxied,omitempty"`
+	// cache_request replaces timestamp and length.
+	CacheRequest  *CacheRequest `protobuf:"bytes,6,opt,name=cache_request,json=cacheRequest,proto3" json:"cache_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1483,68 @@ func (x *Change) GetIsProxied() bool {
 	return false
 }
 
+func (x *Change) GetCacheRequest() *CacheRequest {
+	if x != nil {
+		return x.CacheRequest
+	}
+	return nil
+}
+
+// CacheRequest asks the writable subscribers of a header to update their caches to its current version.
+type CacheRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With is_flush, they commit the changes in their caches instead.
+	IsFlush bool `protobuf:"varint,1,opt,name=is_flush,json=isFlush,proto3" json:"is_flush,omitempty"`
+	// id is set by the leader, and increases with each request that its node receives.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheRequest) Reset() {
+	*x = CacheRequest{}
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheRequest) ProtoMessage() {}
+
+func (x *CacheRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheRequest.ProtoReflect.Descriptor instead.
+func (*CacheRequest) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CacheRequest) GetIsFlush() bool {
+	if x != nil {
+		return x.IsFlush
+	}
+	return false
+}
+
+func (x *CacheRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // KeyHashScan asks for a lease on all keys that extend Read.key, which has one
 // byte. If the lease is granted, it selects the CRC32C of each of those keys.
 type KeyHashScan struct {
@@ -1467,7 +1557,7 @@ type KeyHashScan struct {
 
 func (x *KeyHashScan) Reset() {
 	*x = KeyHashScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1569,7 @@ func (x *KeyHashScan) String() string {
 func (*KeyHashScan) ProtoMessage() {}
 
 func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1582,7 @@ func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHashScan.ProtoReflect.Descriptor instead.
 func (*KeyHashScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyHashScan) GetKeyLimit() uint32 {
@@ -1517,7 +1607,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1619,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1632,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Scan) GetEndKey() []byte {
@@ -1587,7 +1677,7 @@ type ExtentScan struct {
 
 func (x *ExtentScan) Reset() {
 	*x = ExtentScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1689,7 @@ func (x *ExtentScan) String() string {
 func (*ExtentScan) ProtoMessage() {}
 
 func (x *ExtentScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1702,7 @@ func (x *ExtentScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentScan.ProtoReflect.Descriptor instead.
 func (*ExtentScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExtentScan) GetOffset() int64 {
@@ -1675,7 +1765,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1777,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1790,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Row) GetGroup() uint64 {
@@ -1763,7 +1853,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1865,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1878,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadResult) GetValue() *Value {
@@ -1929,7 +2019,7 @@ type ExtentWindow struct {
 
 func (x *ExtentWindow) Reset() {
 	*x = ExtentWindow{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2031,7 @@ func (x *ExtentWindow) String() string {
 func (*ExtentWindow) ProtoMessage() {}
 
 func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2044,7 @@ func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentWindow.ProtoReflect.Descriptor instead.
 func (*ExtentWindow) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtentWindow) GetOffset() int64 {
@@ -1990,7 +2080,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2092,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2105,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecallRequest) GetClientId() uint64 {
@@ -2044,7 +2134,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2146,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2159,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecallResponse) GetBatchId() uint64 {
@@ -2109,7 +2199,7 @@ type ReadBytesRequest struct {
 
 func (x *ReadBytesRequest) Reset() {
 	*x = ReadBytesRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2211,7 @@ func (x *ReadBytesRequest) String() string {
 func (*ReadBytesRequest) ProtoMessage() {}
 
 func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2224,7 @@ func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBytesRequest.ProtoReflect.Descriptor instead.
 func (*ReadBytesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadBytesRequest) GetPrefix() []byte {
@@ -2177,7 +2267,7 @@ type PayloadSlice struct {
 
 func (x *PayloadSlice) Reset() {
 	*x = PayloadSlice{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2279,7 @@ func (x *PayloadSlice) String() string {
 func (*PayloadSlice) ProtoMessage() {}
 
 func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2292,7 @@ func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSlice.ProtoReflect.Descriptor instead.
 func (*PayloadSlice) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PayloadSlice) GetReference() *PayloadReference {
@@ -2242,7 +2332,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2344,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2357,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRequest) GetKey() []byte {
@@ -2315,7 +2405,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2417,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2430,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SettleRequest) GetId() *RequestID {
@@ -2381,7 +2471,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[23]
+	mi := &file_internal_net_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2483,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[23]
+	mi := &file_internal_net_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2496,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeartbeatRequest) GetId() *RequestID {
@@ -2433,7 +2523,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[24]
+	mi := &file_internal_net_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2535,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[24]
+	mi := &file_internal_net_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2548,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HoldRequest) GetAction() HoldRequest_Action {
@@ -2510,7 +2600,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[25]
+	mi := &file_internal_net_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2612,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[25]
+	mi := &file_internal_net_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2625,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PrepareRequest) GetAttemptId() *RequestID {
@@ -2578,7 +2668,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[26]
+	mi := &file_internal_net_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2680,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[26]
+	mi := &file_internal_net_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2693,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResolveRequest) GetAttemptId() *RequestID {
@@ -2632,7 +2722,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[27]
+	mi := &file_internal_net_wire_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2734,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[27]
+	mi := &file_internal_net_wire_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2747,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChecksumRequest) GetTimestamp() int64 {
@@ -2781,7 +2871,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
 	"header_key\x18\x03 \x01(\fR\theaderKey\x12*\n" +
-	"\x11max_window_length\x18\x04 \x01(\x03R\x0fmaxWindowLength\"\x80\x03\n" +
+	"\x11max_window_length\x18\x04 \x01(\x03R\x0fmaxWindowLength\"\xff\x03\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\x16acknowledged_timestamp\x18\x02 \x01(\x03R\x15acknowledgedTimestamp\x12/\n" +
@@ -2794,14 +2884,22 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\vwas_proxied\x18\t \x01(\bR\n" +
 	"wasProxied\x12!\n" +
 	"\fis_advancing\x18\n" +
-	" \x01(\bR\visAdvancingJ\x04\b\x05\x10\x06\"\x85\x01\n" +
+	" \x01(\bR\visAdvancing\x12\x1f\n" +
+	"\vis_writable\x18\v \x01(\bR\n" +
+	"isWritable\x12.\n" +
+	"\x13completed_update_id\x18\f \x01(\x06R\x11completedUpdateId\x12,\n" +
+	"\x12completed_flush_id\x18\r \x01(\x06R\x10completedFlushIdJ\x04\b\x05\x10\x06\"\xc5\x01\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x1d\n" +
 	"\n" +
-	"is_proxied\x18\x05 \x01(\bR\tisProxied\"*\n" +
+	"is_proxied\x18\x05 \x01(\bR\tisProxied\x12>\n" +
+	"\rcache_request\x18\x06 \x01(\v2\x19.nereid.wire.CacheRequestR\fcacheRequest\"9\n" +
+	"\fCacheRequest\x12\x19\n" +
+	"\bis_flush\x18\x01 \x01(\bR\aisFlush\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"*\n" +
 	"\vKeyHashScan\x12\x1b\n" +
 	"\tkey_limit\x18\x01 \x01(\rR\bkeyLimit\"_\n" +
 	"\x04Scan\x12\x17\n" +
@@ -2924,7 +3022,7 @@ func file_internal_net_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_net_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),       // 0: nereid.wire.RangeError.Code
 	(ReadRequest_ProxyHop)(0),  // 1: nereid.wire.ReadRequest.ProxyHop
@@ -2940,101 +3038,103 @@ var file_internal_net_wire_request_proto_goTypes = []any{
 	(*Reference)(nil),          // 11: nereid.wire.Reference
 	(*Subscribe)(nil),          // 12: nereid.wire.Subscribe
 	(*Change)(nil),             // 13: nereid.wire.Change
-	(*KeyHashScan)(nil),        // 14: nereid.wire.KeyHashScan
-	(*Scan)(nil),               // 15: nereid.wire.Scan
-	(*ExtentScan)(nil),         // 16: nereid.wire.ExtentScan
-	(*Row)(nil),                // 17: nereid.wire.Row
-	(*ReadResult)(nil),         // 18: nereid.wire.ReadResult
-	(*ExtentWindow)(nil),       // 19: nereid.wire.ExtentWindow
-	(*RecallRequest)(nil),      // 20: nereid.wire.RecallRequest
-	(*RecallResponse)(nil),     // 21: nereid.wire.RecallResponse
-	(*ReadBytesRequest)(nil),   // 22: nereid.wire.ReadBytesRequest
-	(*PayloadSlice)(nil),       // 23: nereid.wire.PayloadSlice
-	(*WatchRequest)(nil),       // 24: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),      // 25: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil),   // 26: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),        // 27: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),     // 28: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),     // 29: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),    // 30: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),        // 31: nereid.wire.Transaction
-	(*LogKeyRequest)(nil),      // 32: nereid.wire.LogKeyRequest
-	(*UsageRequest)(nil),       // 33: nereid.wire.UsageRequest
-	(*Outcome)(nil),            // 34: nereid.wire.Outcome
-	(*LogDescriptor)(nil),      // 35: nereid.wire.LogDescriptor
-	(*UsageReport)(nil),        // 36: nereid.wire.UsageReport
-	(*Route)(nil),              // 37: nereid.wire.Route
-	(*RequestID)(nil),          // 38: nereid.wire.RequestID
-	(*NamedSnapshotScan)(nil),  // 39: nereid.wire.NamedSnapshotScan
-	(*Value)(nil),              // 40: nereid.wire.Value
-	(*Extent)(nil),             // 41: nereid.wire.Extent
-	(*SnapshotTimestamps)(nil), // 42: nereid.wire.SnapshotTimestamps
-	(*PayloadReference)(nil),   // 43: nereid.wire.PayloadReference
-	(*Operation)(nil),          // 44: nereid.wire.Operation
+	(*CacheRequest)(nil),       // 14: nereid.wire.CacheRequest
+	(*KeyHashScan)(nil),        // 15: nereid.wire.KeyHashScan
+	(*Scan)(nil),               // 16: nereid.wire.Scan
+	(*ExtentScan)(nil),         // 17: nereid.wire.ExtentScan
+	(*Row)(nil),                // 18: nereid.wire.Row
+	(*ReadResult)(nil),         // 19: nereid.wire.ReadResult
+	(*ExtentWindow)(nil),       // 20: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),      // 21: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),     // 22: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil),   // 23: nereid.wire.ReadBytesRequest
+	(*PayloadSlice)(nil),       // 24: nereid.wire.PayloadSlice
+	(*WatchRequest)(nil),       // 25: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),      // 26: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil),   // 27: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),        // 28: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),     // 29: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),     // 30: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),    // 31: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),        // 32: nereid.wire.Transaction
+	(*LogKeyRequest)(nil),      // 33: nereid.wire.LogKeyRequest
+	(*UsageRequest)(nil),       // 34: nereid.wire.UsageRequest
+	(*Outcome)(nil),            // 35: nereid.wire.Outcome
+	(*LogDescriptor)(nil),      // 36: nereid.wire.LogDescriptor
+	(*UsageReport)(nil),        // 37: nereid.wire.UsageReport
+	(*Route)(nil),              // 38: nereid.wire.Route
+	(*RequestID)(nil),          // 39: nereid.wire.RequestID
+	(*NamedSnapshotScan)(nil),  // 40: nereid.wire.NamedSnapshotScan
+	(*Value)(nil),              // 41: nereid.wire.Value
+	(*Extent)(nil),             // 42: nereid.wire.Extent
+	(*SnapshotTimestamps)(nil), // 43: nereid.wire.SnapshotTimestamps
+	(*PayloadReference)(nil),   // 44: nereid.wire.PayloadReference
+	(*Operation)(nil),          // 45: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
-	31, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	32, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
 	9,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
-	22, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	24, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	25, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	26, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	27, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	28, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	29, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	30, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	23, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
+	25, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	26, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	27, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	28, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	29, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	30, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	31, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
 	4,  // 10: nereid.wire.RangeRequest.reserve:type_name -> nereid.wire.ReserveRequest
-	32, // 11: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
-	33, // 12: nereid.wire.RangeRequest.usage:type_name -> nereid.wire.UsageRequest
+	33, // 11: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
+	34, // 12: nereid.wire.RangeRequest.usage:type_name -> nereid.wire.UsageRequest
 	10, // 13: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
 	6,  // 14: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
 	5,  // 15: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
 	8,  // 16: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	34, // 17: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	18, // 18: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	23, // 19: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
+	35, // 17: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	19, // 18: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	24, // 19: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
 	13, // 20: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
-	35, // 21: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
+	36, // 21: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
 	6,  // 22: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
-	36, // 23: nereid.wire.RangeResponse.usage:type_name -> nereid.wire.UsageReport
+	37, // 23: nereid.wire.RangeResponse.usage:type_name -> nereid.wire.UsageReport
 	0,  // 24: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	37, // 25: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	38, // 25: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
 	10, // 26: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	38, // 27: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
+	39, // 27: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
 	1,  // 28: nereid.wire.ReadRequest.proxy_hop:type_name -> nereid.wire.ReadRequest.ProxyHop
-	15, // 29: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	16, // 30: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	14, // 31: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	16, // 29: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	17, // 30: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	15, // 31: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
 	12, // 32: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	39, // 33: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
+	40, // 33: nereid.wire.Read.named_snapshot_scan:type_name -> nereid.wire.NamedSnapshotScan
 	11, // 34: nereid.wire.Read.reference:type_name -> nereid.wire.Reference
-	40, // 35: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	40, // 36: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	17, // 37: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	41, // 38: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	19, // 39: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	18, // 40: nereid.wire.ReadResult.referenced_results:type_name -> nereid.wire.ReadResult
-	6,  // 41: nereid.wire.ReadResult.last_command:type_name -> nereid.wire.AppliedCommand
-	38, // 42: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
-	42, // 43: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
-	41, // 44: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	10, // 45: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	13, // 46: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	43, // 47: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
-	13, // 48: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	38, // 49: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	38, // 50: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	38, // 51: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	2,  // 52: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	38, // 53: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	38, // 54: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	44, // 55: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	38, // 56: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	14, // 35: nereid.wire.Change.cache_request:type_name -> nereid.wire.CacheRequest
+	41, // 36: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	41, // 37: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	18, // 38: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	42, // 39: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	20, // 40: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	19, // 41: nereid.wire.ReadResult.referenced_results:type_name -> nereid.wire.ReadResult
+	6,  // 42: nereid.wire.ReadResult.last_command:type_name -> nereid.wire.AppliedCommand
+	39, // 43: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	43, // 44: nereid.wire.ReadResult.named_snapshots:type_name -> nereid.wire.SnapshotTimestamps
+	42, // 45: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	10, // 46: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	13, // 47: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	44, // 48: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
+	13, // 49: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	39, // 50: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	39, // 51: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	39, // 52: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	2,  // 53: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	39, // 54: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	39, // 55: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	45, // 56: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	39, // 57: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -3075,7 +3175,7 @@ func file_internal_net_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_request_proto_rawDesc), len(file_internal_net_wire_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,3 +64,6 @@ func (t *Transaction) ListChanges(outcome *Outcome) (changes []*Change) {
 	}
 	return changes
 }
+
+// CoversCacheRequest reports whether laterID is id, or a later CacheRequest.Id of the same node. Each node starts at a random ID.
+func CoversCacheRequest(laterID, id uint64) bool { return laterID-id < 1<<40 }

@@ -20,7 +20,7 @@
 //  5. A call on the main inode sees the earlier stores. Its handler calls Server.FlushStores before it
 //     uses the file, Server.UpdatePages after a change, and Server.ShowSize before it reveals a size.
 //  6. No update replays a change over a store that follows a call which has revealed that change.
-//     The handler of such a call calls Server.ShowChanges after its read.
+//     The handler of such a call calls Server.ShowChanges after its read. Another client makes a request instead (fs.WritableCache).
 //
 // # Waits
 //

@@ -103,7 +103,7 @@ func (s *Server) PublishStores(ctx context.Context, inode uint64) error {
 	if f == nil {
 		return nil
 	}
-	if err := f.publishStores(ctx); err != nil {
+	if err := f.CommitStores(ctx); err != nil {
 		return err
 	}
 	f.mutex.Lock()
@@ -114,8 +114,8 @@ func (s *Server) PublishStores(ctx context.Context, inode uint64) error {
 	return nil
 }
 
-// publishStores returns once the earlier stores are durable and visible, or recorded as lost.
-func (f *mappedFile) publishStores(ctx context.Context) error {
+// CommitStores implements fs.WritableCache.
+func (f *mappedFile) CommitStores(ctx context.Context) error {
 	if err := f.flushStores(ctx); err != nil {
 		return err
 	}

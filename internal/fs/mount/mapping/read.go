@@ -30,7 +30,7 @@ func (b backingFile) readPages(ctx context.Context, destination []byte, offset i
 		}
 		// After an expiry, the writers wait again only from the renewal.
 		if _, err = set.Confirm(ctx, fs.ContentVersion{}, true); err == nil {
-			isAccepted, err = f.attemptRead(ctx, read, source, destination, offset)
+			isAccepted, err = f.attemptRead(ctx, read, set, source, destination, offset)
 		}
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errBeyondEnd) {
@@ -58,9 +58,17 @@ func (f *mappedFile) recordPageRead(endOffset int64) (*fs.CacheSet, error) {
 }
 
 // attemptRead fills destination, and reports false if a drop has skipped read meanwhile.
-func (f *mappedFile) attemptRead(ctx context.Context, read *pagereads.Read, source *fs.File, destination []byte, offset int64) (isAccepted bool, _ error) {
+func (f *mappedFile) attemptRead(ctx context.Context, read *pagereads.Read, set *fs.CacheSet, source *fs.File, destination []byte, offset int64) (isAccepted bool, _ error) {
 	if err := source.AdmitPageRead(ctx, f); err != nil {
 		return false, err
+	}
+	f.mutex.Lock()
+	mayGetStores := f.needsCopies
+	f.mutex.Unlock()
+	if mayGetStores {
+		if err := set.BeginWritableCache(ctx, f); err != nil {
+			return false, err
+		}
 	}
 	endOffset := offset + int64(len(destination))
 	if err := f.waitForCommits(ctx, pagereads.Interval{Offset: offset, EndOffset: endOffset}); err != nil {
@@ -71,6 +79,9 @@ func (f *mappedFile) attemptRead(ctx context.Context, read *pagereads.Read, sour
 		return false, err
 	}
 	defer view.Close()
+	if mayGetStores {
+		view.SkipOtherMappings()
+	}
 	length, err := view.ReadAt(ctx, destination, offset)
 	if err != nil {
 		return false, err

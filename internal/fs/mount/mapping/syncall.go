@@ -12,7 +12,7 @@ func (s *Server) SyncAllStores(ctx context.Context) error {
 	workers.SetLimit(maxPublishingCount)
 	for _, file := range s.listWatchedFiles() {
 		if file.mayHaveStores.Load() {
-			workers.Go(func() error { return file.publishStores(ctx) })
+			workers.Go(func() error { return file.CommitStores(ctx) })
 		}
 	}
 	return workers.Wait()

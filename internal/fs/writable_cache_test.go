@@ -1,0 +1,100 @@
+package fs_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// writableCache is an fs.WritableCache whose flush advances for flushDuration.
+type writableCache struct {
+	testCache
+	flushDuration time.Duration
+	flushCount    atomic.Int32
+}
+
+func (c *writableCache) CommitStores(ctx context.Context) error {
+	defer clock.BeginQueueWait(ctx, time.Now)()
+	clock.Sleep(ctx, c.flushDuration)
+	c.flushCount.Add(1)
+	return nil
+}
+
+func (c *testClient) addWritableCache(path string, flushDuration time.Duration) *writableCache {
+	cache := &writableCache{flushDuration: flushDuration}
+	cache.set = c.AddCache(c.openFile(path).GetInode(), cache)
+	c.t.Cleanup(func() { cache.set.RemoveCache(cache) })
+	require.NoError(c.t, cache.set.BeginWritableCache(c.t.Context(), cache))
+	return cache
+}
+
+// U4
+func TestOpenWaitsForTheFlushOfAWritableCacheAcrossLeaders(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		owner, reader := cluster.openClient(), cluster.openClient()
+		inode := reader.openFile("file").GetInode()
+		cache := owner.addWritableCache("file", refreshDuration)
+		for _, changeLeader := range []func(){
+			func() {},
+			func() { cluster.TransferLeadership(inode, (cluster.WaitForLeader(inode)+1)%cluster.CountNodes()) },
+			func() { cluster.SplitRange(inode) },
+			func() { cluster.CrashNode(cluster.WaitForLeader(inode)) },
+		} {
+			changeLeader()
+			formerCount := cache.flushCount.Load()
+			reader.openFile("file")
+			assert.Greater(t, cache.flushCount.Load(), formerCount)
+			time.Sleep(5 * time.Second)
+		}
+		formerCount := cache.flushCount.Load()
+		owner.openFile("file")
+		assert.Equal(t, formerCount, cache.flushCount.Load(), "an open by the cache's own client")
+	})
+}
+
+func TestOpenOutlastsItsTimeoutWhileAFlushAdvances(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cache := cluster.openClient().addWritableCache("file", 2*time.Minute)
+		cluster.openClient().openFile("file")
+		assert.Positive(t, cache.flushCount.Load())
+	})
+}
+
+func TestDeadWritableCacheDelaysAnOpenByLessThanTwoSeconds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		owner, reader := cluster.openClient(), cluster.openClient()
+		owner.addWritableCache("file", 0)
+		time.Sleep(idleDuration)
+		owner.process.Crash()
+		startTime := time.Now()
+		reader.openFile("file")
+		assert.Less(t, time.Since(startTime), 2*time.Second)
+	})
+}
+
+// U51
+func TestReadWaitsForTheUpdateOfAWritableCache(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file := cluster.openClient().openFile("file")
+		cache := cluster.openClient().addWritableCache("file", 0)
+		for _, age := range []time.Duration{0, idleDuration} {
+			time.Sleep(age)
+			var change fs.PendingChange
+			offset, err := file.Append(change.Defer(t.Context()), superuser, strings.NewReader("x"), 1)
+			require.NoError(t, err)
+			_, err = file.ReadAt(t.Context(), make([]byte, 1), offset)
+			require.NoError(t, err)
+			cache.mutex.Lock()
+			assert.Greater(t, cache.version.Length, offset)
+			cache.mutex.Unlock()
+		}
+	})
+}
