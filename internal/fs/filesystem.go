@@ -43,6 +43,7 @@ type FileSystem struct {
 	prefetcher  *prefetcher
 
 	recordLockOwners recordLockOwners
+	unlocks          unlockBarrier
 	// countDecrements runs the commits of CacheSet.endWritableCache.
 	countDecrements       *concurrent.Group
 	countContext          context.Context

@@ -143,6 +143,12 @@ func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
 	if !lock.IsFlock {
 		file.InheritFence(lock.Owner)
 	}
+	// A read lock can replace a write lock.
+	if lock.Type != LockWrite {
+		file.waitBeforeUnlock(func(holder lockHolder) bool {
+			return holder.owner.ID == lock.Owner && holder.owner.IsFlock == lock.IsFlock
+		})
+	}
 	var detection *deadlockDetection
 	if waits && lock.DetectsDeadlock {
 		detection = file.resumeDetection(lock)
@@ -234,6 +240,7 @@ func (file *File) ReleaseLocks(ctx context.Context, owner uint64) error {
 // a failure, the pin rounds repeat the release.
 func (file *File) releaseHolders(ctx context.Context, isSelected func(lockHolder) bool) error {
 	f := file.fileSystem
+	file.waitBeforeUnlock(isSelected)
 	if !f.openTable.scheduleRelease(file.open, f.session.id.Load(), isSelected) {
 		return nil
 	}

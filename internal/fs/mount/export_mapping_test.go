@@ -21,3 +21,8 @@ func (m *Mount) InterceptPageUpdates(function func(evictPages func()) error) {
 		return function(func() { mappings.GetConnection().InvalidatePages(nodeID, 0, 0) })
 	})
 }
+
+// SuspendCommits delays the commits of the stores to inode, which is mapped, until resume.
+func (m *Mount) SuspendCommits(inode uint64) (resume func()) {
+	return m.server.mappings.SuspendCommits(inode)
+}

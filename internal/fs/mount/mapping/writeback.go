@@ -85,8 +85,22 @@ func (f *mappedFile) waitUntilAnswerable(pending *retrieval, retrieved, committe
 	isDropping := func() bool {
 		return f.runningExpiryCount.Load() > 0 || f.server.dropCount.Load() > 0 && f.server.writebackCount.Load() > maxHeldWritebackCount
 	}
-	if waitUnless(retrieved, func() bool { return f.deferRetrieval(pending) }) && waitUnless(committed, isDropping) {
+	isPublished := waitUnless(retrieved, func() bool { return f.deferRetrieval(pending) }) && waitUnless(committed, isDropping) &&
 		waitUnless(f.getLastPublication(), func() bool { return isDropping() || f.hasStalledStep() })
+	if !isPublished {
+		f.delayUnlocks(committed)
+	}
+}
+
+// delayUnlocks precedes the early reply to a writeback, after which its process can exit. committed is that of the writeback.
+func (f *mappedFile) delayUnlocks(committed <-chan struct{}) {
+	end := f.server.config.FileSystem.DelayUnlocks()
+	if !f.server.tasks.StartTask(func() {
+		defer end()
+		<-committed
+		<-f.getLastPublication()
+	}) {
+		end()
 	}
 }
 
@@ -200,4 +214,11 @@ func (f *mappedFile) waitForWritebacks(ctx context.Context) error {
 	channels := slices.Clone(f.writebacks)
 	f.mutex.Unlock()
 	return waitForAll(ctx, channels)
+}
+
+// SuspendCommits delays the commits of the stores to inode, which is mapped, until resume. It serves tests.
+func (s *Server) SuspendCommits(inode uint64) (resume func()) {
+	file := s.findFile(inode)
+	file.commitLock.Lock()
+	return file.commitLock.Unlock
 }
