@@ -82,14 +82,3 @@ func TestEarlierDescriptorElsewhereReadsUnsyncedStores(t *testing.T) {
 		return nil
 	})
 }
-
-// The program stores the former value of an updated byte, and the guard drops the page before the update has ended.
-func TestDropByTheGuardKeepsAStoreThatRevertsAnUpdate(t *testing.T) {
-	file, mapping := startUpdatedFile(t, 1, func(_ *remoteFile, mapping []byte, evictPages func()) error {
-		copyInKernel(t, mapping, []byte{0})
-		evictPages()
-		return nil
-	})
-	file.write(t, []byte("a\x00b"), 0)
-	knownbug.ExpectIntermittentFailure(t, "U7", func() error { return unix.Msync(mapping, unix.MS_SYNC) })
-}

@@ -126,3 +126,14 @@ func TestDropByTheGuardDuringAnUpdateFailsNoSync(t *testing.T) {
 	drop.wait(t, "drop")
 	requireSyncedPrefix(t, file, mapping, "asb\x00c")
 }
+
+// The program stores the former value of an updated byte, and the guard drops the page before the update has ended (U7).
+func TestDropByTheGuardKeepsAStoreThatRevertsAnUpdate(t *testing.T) {
+	file, mapping := startUpdatedFile(t, 1, func(_ *remoteFile, mapping []byte, evictPages func()) error {
+		copyInKernel(t, mapping, []byte{0})
+		evictPages()
+		return nil
+	})
+	file.write(t, []byte("a\x00b"), 0)
+	requireSyncedPrefix(t, file, mapping, "\x00\x00b")
+}

@@ -38,11 +38,11 @@ type pageUpdate struct {
 	// formerData and formerLength are those of page before the update.
 	formerData   []byte
 	formerLength int
-	// buffer is nil until the notifications start, which threadID sends.
-	buffer   *storeBuffer
-	threadID int
-	// storedRunCount counts the notifications that have succeeded. It needs no mutex.
-	storedRunCount atomic.Int32
+	// buffer is nil until the notifications start.
+	buffer *storeBuffer
+	// storedRunCount counts the notifications that have succeeded. notifyingThreadID is 0 unless one has yet to be counted. They need no mutex.
+	storedRunCount    atomic.Int32
+	notifyingThreadID atomic.Uint32
 }
 
 // updateInPlace stores the changed bytes of interval in the kernel's pages, whose other bytes keep their stores.
@@ -98,14 +98,13 @@ func (f *mappedFile) storeRuns(update *pageUpdate) error {
 	if f.pages.copies[update.offset] != update.page {
 		update.runs = nil // The kernel no longer has the page.
 	} else if err == nil {
-		update.buffer, update.threadID, err = buffer, unix.Gettid(), buffer.setContent(update.page.data)
+		update.buffer, err = buffer, buffer.setContent(update.page.data)
 	}
-	runs := update.runs
+	runs, threadID := update.runs, uint32(unix.Gettid())
 	f.mutex.Unlock()
 	for err == nil && len(runs) > 0 && f.interruptionCount.Load() == 0 {
-		if err = f.storeBytes(update.offset+int64(runs[0].startIndex), buffer.memory[runs[0].startIndex:runs[0].endIndex]); err == nil {
+		if err = f.storeRun(update, threadID, runs[0]); err == nil {
 			runs = runs[1:]
-			update.storedRunCount.Add(1)
 		}
 	}
 	f.mutex.Lock()
@@ -156,9 +155,8 @@ func (f *mappedFile) endUpdatesLocked(pageOffset int64) {
 	f.endUpdateLocked(update, nil)
 }
 
-// interruptUpdates precedes an invalidation of interval, which resume must follow. A writeback during a notification
-// is answered before its retrieval, which would find the page dropped. So this waits until neither is in progress.
-// They wait only for the lock of their page, which the invalidation needs too.
+// interruptUpdates precedes an invalidation of interval, which resume must follow. It waits for the retrievals, which
+// could otherwise find their pages dropped, and for the notifications, which wait only for locks that the invalidation needs too.
 func (f *mappedFile) interruptUpdates(interval pagereads.Interval) (resume func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -168,7 +166,7 @@ func (f *mappedFile) interruptUpdates(interval pagereads.Interval) (resume func(
 			f.endUpdateLocked(update, update.runs)
 		}
 	}
-	for hasPageIn(f.pendingUpdates, interval) || f.hasLateRetrievalLocked(interval) {
+	for hasPageIn(f.pendingUpdates, interval) || f.hasRetrievalLocked(interval) {
 		_ = f.changed.Wait(context.Background(), &f.mutex) // The end of the connection ends both.
 	}
 	return func() {
@@ -177,6 +175,15 @@ func (f *mappedFile) interruptUpdates(interval pagereads.Interval) (resume func(
 		f.interruptionCount.Add(-1)
 		f.changed.Broadcast()
 	}
+}
+
+func (f *mappedFile) hasRetrievalLocked(interval pagereads.Interval) bool {
+	for pending := range f.retrievals {
+		if hasPageIn(pending.pages, interval) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasPageIn reports whether pages, which is keyed by offset, has a page of interval.
@@ -194,13 +201,20 @@ func (s *Server) InterceptStores(function func(nodeID uint64) error) {
 	s.storeInterceptor.Store(&function)
 }
 
-func (f *mappedFile) storeBytes(offset int64, data []byte) error {
+// storeRun sends the notification of the next run of update from threadID, the calling thread.
+func (f *mappedFile) storeRun(update *pageUpdate, threadID uint32, run byteRun) error {
 	if intercept := f.server.storeInterceptor.Load(); intercept != nil {
 		if err := (*intercept)(f.nodeID); err != nil {
 			return err
 		}
 	}
-	return f.server.connection.StorePages(f.nodeID, offset, data)
+	update.notifyingThreadID.Store(threadID)
+	defer update.notifyingThreadID.Store(0)
+	err := f.server.connection.StorePages(f.nodeID, update.offset+int64(run.startIndex), update.buffer.memory[run.startIndex:run.endIndex])
+	if err == nil {
+		update.storedRunCount.Add(1)
+	}
+	return err
 }
 
 // updateCopies reads interval into the copies of its pages.

@@ -1,158 +1,102 @@
 package mapping
 
+// A writeback can have the former value of an updated byte because the kernel took it before the update, or because a program has
+// stored that value since. The current page tells which. The retrieval precedes the reply, for which a drop or an eviction waits.
+
 import (
-	"bytes"
-	"context"
 	"errors"
-	"fmt"
-	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-// errUndecidedStore reports a possible loss: a writeback had the former value of an updated byte, which a program may have stored again.
-// The mount's own drops wait for the retrieval, so it takes an eviction or a drop by the guard.
+// notificationPollInterval separates the inspections of an update whose notifications are running.
+const notificationPollInterval = 500 * time.Microsecond
+
+// errUndecidedStore reports a possible loss. Before Linux 6.16, a writeback has a copy of its page, which an eviction or the guard can remove meanwhile.
 var errUndecidedStore = errors.New("a page was dropped between its writeback and the comparison with a concurrent write")
 
 // retrieval decides the updated bytes of one writeback from the kernel's current pages.
 type retrieval struct {
 	// pages holds the undecided pages, by offset. mappedFile.mutex guards it.
 	pages map[int64]*pageCopy
-	// data has the bytes of the writeback, from offset.
-	data   []byte
-	offset int64
 }
 
-// findRetrievablePage returns an undecided page that has no pending update, or nil.
-func (r *retrieval) findRetrievablePage() (page *pageCopy, offset int64) {
-	for offset, page := range r.pages {
-		if !page.isStoring {
-			return page, offset
-		}
+// beginRetrievalLocked returns the retrieval of pages. retrieveStores must follow.
+func (f *mappedFile) beginRetrievalLocked(pages map[int64]*pageCopy) *retrieval {
+	pending := &retrieval{pages}
+	if f.retrievals == nil {
+		f.retrievals = map[*retrieval]struct{}{}
 	}
-	return nil, 0
+	f.retrievals[pending] = struct{}{}
+	return pending
 }
 
-// deferRetrieval reports whether the reply to the writeback must precede the end of pending.
-// That waits for a notification, which can be waiting for the lock of a page, whose holder waits for the reply.
-func (f *mappedFile) deferRetrieval(pending *retrieval) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	mustDefer := false
-	for offset, page := range pending.pages {
-		if !page.isStoring {
-			continue
-		}
-		update, verdict := f.pendingUpdates[offset], mayHaveStores
-		if update != nil && update.page == page {
-			verdict = update.compareWriteback(pending.data[offset-pending.offset:])
-		}
-		if mustDefer = mustDefer || verdict == mayHaveStores; verdict == hasNoStores {
-			f.endRetrievalLocked(pending, offset)
-		}
-	}
-	if !mustDefer {
-		return false
-	}
-	if f.lateRetrievals == nil {
-		f.lateRetrievals = map[*retrieval]struct{}{}
-	}
-	f.lateRetrievals[pending] = struct{}{}
-	return true
-}
-
-// writebackVerdict tells whether the updated bytes of a page in a writeback have stores.
-type writebackVerdict int
-
-const (
-	hasNoStores writebackVerdict = iota
-	mayHaveStores
-	// needsNotificationState lasts until the running notification has ended or sleeps.
-	needsNotificationState
-)
-
-// compareWriteback takes content, the page of u in an unanswered writeback. The former bytes of a run that the kernel has
-// yet to get are no stores. That spares most pages a late retrieval, which the guard's drop cannot wait for. It requires the mutex.
-func (u *pageUpdate) compareWriteback(content []byte) writebackVerdict {
-	storedRunCount := u.storedRunCount.Load()
-	runs, verdict := u.runs[storedRunCount:], hasNoStores
-	if u.page.isUncommitted != nil {
-		return mayHaveStores
-	}
-	runIndex := 0
-	for index, value := range content[:u.page.length] {
-		if value == u.page.data[index] {
-			continue
-		}
-		for runIndex < len(runs) && runs[runIndex].endIndex <= index {
-			runIndex++
-		}
-		if runIndex == len(runs) || index < runs[runIndex].startIndex || value != u.formerData[index] {
-			return mayHaveStores
-		}
-		if runIndex == 0 && u.buffer != nil {
-			verdict = needsNotificationState
-		}
-	}
-	if verdict == hasNoStores {
-		return verdict
-	}
-	// A notification sleeps only before it copies its bytes.
-	call, err := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/syscall", u.threadID))
-	if err != nil {
-		return mayHaveStores
-	}
-	if bytes.HasPrefix(call, fmt.Appendf(nil, "%d ", unix.SYS_WRITEV)) && u.storedRunCount.Load() == storedRunCount {
-		return hasNoStores
-	}
-	return needsNotificationState
-}
-
-func (f *mappedFile) endRetrievalLocked(pending *retrieval, offset int64) {
-	pending.pages[offset].retrievalCount--
-	delete(pending.pages, offset)
-	f.changed.Broadcast()
-}
-
-func (f *mappedFile) hasLateRetrievalLocked(interval pagereads.Interval) bool {
-	for late := range f.lateRetrievals {
-		if hasPageIn(late.pages, interval) {
-			return true
-		}
-	}
-	return false
-}
-
-// retrieveStores queues the stores to the updated bytes of the pages of pending. If the kernel has dropped one, it records a failure.
+// retrieveStores queues the stores to the updated bytes of the pages of pending. It waits for no lock of the kernel.
 func (f *mappedFile) retrieveStores(credentials fs.Credentials, pending *retrieval) (queued []chan struct{}) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for len(pending.pages) > 0 {
-		page, offset := pending.findRetrievablePage()
-		if page == nil {
-			_ = f.changed.Wait(context.Background(), &f.mutex) // The end of the connection ends the notification.
-			continue
-		}
-		supplySequence, updateSequence := page.supplySequence, page.updateSequence
-		f.mutex.Unlock()
-		f.retrievalMutex.Lock()
-		content := f.server.connection.RetrievePages(f.nodeID, offset, pageLength)
-		f.mutex.Lock()
-		f.retrievalMutex.Unlock()
-		if page.supplySequence != supplySequence || page.updateSequence != updateSequence {
-			continue
-		}
+	for offset, page := range pending.pages {
+		content := f.retrievePageLocked(offset, page)
 		if len(content) > 0 && f.pages.copies[offset] == page {
 			commits, _ := f.queueStoresLocked(credentials, content, offset, fromRetrieval)
 			queued = append(queued, commits...)
 		} else if page.length > 0 {
 			f.recordFailureLocked(errUndecidedStore)
 		}
-		f.endRetrievalLocked(pending, offset)
+		page.retrievalCount--
+		delete(pending.pages, offset)
+		f.changed.Broadcast()
 	}
-	delete(f.lateRetrievals, pending)
+	delete(f.retrievals, pending)
 	return queued
+}
+
+// retrievePageLocked returns the kernel's page at offset as it will be after its pending update, or nothing. The mutex is released meanwhile.
+func (f *mappedFile) retrievePageLocked(offset int64, page *pageCopy) []byte {
+	for {
+		supplySequence, updateSequence, update := page.supplySequence, page.updateSequence, f.pendingUpdates[offset]
+		if update != nil && update.page != page {
+			update = nil
+		}
+		f.mutex.Unlock()
+		storedRunCount := update.waitForPause()
+		f.retrievalMutex.Lock()
+		content := f.server.connection.RetrievePages(f.nodeID, offset, pageLength)
+		isStable := update.isPausedAt(storedRunCount)
+		f.mutex.Lock()
+		f.retrievalMutex.Unlock()
+		if !isStable || page.supplySequence != supplySequence || page.updateSequence != updateSequence {
+			continue
+		}
+		if update != nil && len(content) > 0 {
+			for _, run := range update.runs[storedRunCount:] {
+				copy(content[run.startIndex:run.endIndex], page.data[run.startIndex:])
+			}
+		}
+		return content
+	}
+}
+
+// waitForPause returns a count for which isPausedAt has been true. u may be nil.
+func (u *pageUpdate) waitForPause() (storedRunCount int32) {
+	for ; u != nil; time.Sleep(notificationPollInterval) {
+		if storedRunCount = u.storedRunCount.Load(); u.isPausedAt(storedRunCount) {
+			break
+		}
+	}
+	return storedRunCount
+}
+
+// isPausedAt reports whether the kernel has exactly the first storedRunCount runs of u, which may be nil.
+func (u *pageUpdate) isPausedAt(storedRunCount int32) bool {
+	if u == nil {
+		return true
+	}
+	// A notification sleeps only before it copies its bytes.
+	threadID := u.notifyingThreadID.Load()
+	return (threadID == 0 || caller.IsBlockedIn(threadID, unix.SYS_WRITEV)) && u.storedRunCount.Load() == storedRunCount
 }

@@ -28,8 +28,8 @@ type writebackState struct {
 	// These need no mutex.
 	commitProgress     progressTime
 	runningCommitCount atomic.Int32
-	// lateRetrievals holds the running retrievals whose writebacks have been answered.
-	lateRetrievals map[*retrieval]struct{}
+	// retrievals holds the running ones.
+	retrievals map[*retrieval]struct{}
 }
 
 // commit writes the bytes in which data differs from base. It is immutable.
@@ -61,8 +61,8 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 	data = bytes.Clone(data)
 	queued, ambiguousPages := f.queueStoresLocked(credentials, data, offset, fromWriteback)
 	f.writebacks, f.isSharedMemory = append(f.writebacks, committed), true
+	pending := f.beginRetrievalLocked(ambiguousPages)
 	f.mutex.Unlock()
-	pending := &retrieval{pages: ambiguousPages, data: data, offset: offset}
 	finish := func() {
 		queued = append(queued, f.retrieveStores(credentials, pending)...)
 		close(retrieved)
@@ -76,16 +76,17 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 	if !f.server.tasks.StartTask(finish) {
 		finish()
 	}
-	return func() { f.waitUntilAnswerable(pending, retrieved, committed) }
+	return func() { f.waitUntilAnswerable(retrieved, committed) }
 }
 
-// waitUntilAnswerable takes the channels that are closed at the end of pending, and of the commits of its writeback.
-func (f *mappedFile) waitUntilAnswerable(pending *retrieval, retrieved, committed <-chan struct{}) {
+// waitUntilAnswerable takes the channels that are closed at the end of the retrieval, and of the commits, of a writeback.
+func (f *mappedFile) waitUntilAnswerable(retrieved, committed <-chan struct{}) {
 	defer holdCount(&f.server.writebackCount)()
+	<-retrieved
 	isDropping := func() bool {
 		return f.runningExpiryCount.Load() > 0 || f.server.dropCount.Load() > 0 && f.server.writebackCount.Load() > maxHeldWritebackCount
 	}
-	isPublished := waitUnless(retrieved, func() bool { return f.deferRetrieval(pending) }) && waitUnless(committed, isDropping) &&
+	isPublished := waitUnless(committed, isDropping) &&
 		waitUnless(f.getLastPublication(), func() bool { return isDropping() || f.hasStalledStep() })
 	if !isPublished {
 		f.delayUnlocks(committed)
