@@ -123,8 +123,11 @@ func (file *File) forgetLostLocks(ownerID uint64) {
 	}
 }
 
-// mayGuardStores reports whether the holder fences a descriptor that can have a writable mapping.
+// mayGuardStores reports whether the holder fences a descriptor that can have a writable mapping. It requires openTable.mutex.
 func (h lockHolder) mayGuardStores() bool {
 	return !h.isReleased && (h.file.flags&syscall.O_ACCMODE == syscall.O_RDWR ||
-		!h.owner.IsFlock && slices.ContainsFunc(h.locks, func(lock locktable.Lock) bool { return lock.Type == locktable.Write }))
+		!h.owner.IsFlock && slices.ContainsFunc(h.locks, func(lock locktable.Lock) bool {
+			isOfProcess := func(process *opener) bool { return process.processID == lock.ProcessID }
+			return lock.Type == locktable.Write || slices.ContainsFunc(h.file.open.sharedMemory.readWriteOpeners, isOfProcess)
+		}))
 }

@@ -62,6 +62,29 @@ func TestLostLockOfReadOnlyFileFencesNoWriteback(t *testing.T) {
 	})
 }
 
+// T403
+func TestLostReadLockFencesTheWritebacksOfItsProcess(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx := cluster.openClient(), t.Context()
+		client.writeFile("file", []byte("old"))
+		reader, _, err := client.OpenPath(ctx, superuser, "/file", unix.O_RDONLY, 0)
+		require.NoError(t, err)
+		lock := makeRecordLock(fs.LockRead, 1, 0, 99)
+		lock.ProcessID = 10
+		require.NoError(t, reader.SetLock(ctx, lock, false))
+		cluster.Network.Isolate(client.process.Name)
+		cluster.WaitUntil("the session is removed", func() bool { return cluster.countSessionKeys() == 0 })
+		cluster.Heal()
+		writeBack := func(processID uint32) error {
+			mapped := client.openFile("file")
+			mapped.SetOpener(func() uint32 { return processID })
+			return mapped.WriteChanges(ctx, superuser, []byte("new"), []byte("old"), 0)
+		}
+		assert.NoError(t, writeBack(lock.ProcessID+1))
+		assert.ErrorIs(t, writeBack(lock.ProcessID), fs.ErrSessionExpired)
+	})
+}
+
 func TestLostLockFencesNoChangeOfAnotherProcess(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		const holderID, otherID = 100, 101
