@@ -1,13 +1,16 @@
 package mount_test
 
 import (
+	"bytes"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
@@ -32,10 +35,62 @@ func TestAIOReadIntoMappingSurvivesAnExpiry(t *testing.T) {
 }
 
 func TestRingReadIntoMappingSurvivesAnExpiry(t *testing.T) {
-	stored := readAcrossExpiry(t, runIOURing)
+	require.Equal(t, "!", readAcrossExpiry(t, runIOURing))
+}
+
+func TestAIOReadIntoMappingSurvivesAnExpiryBesideARing(t *testing.T) {
+	defer openRing(t).close()
+	require.Equal(t, "!", readAcrossExpiry(t, runAIO))
+}
+
+// An earlier entry of the ring has read the same bytes into another buffer.
+func TestAmbiguousRingReadFailsOnlyIfItMayFillADroppedPage(t *testing.T) {
+	requireWritableMappings(t)
+	file := startRemoteFile(t)
+	file.write(t, []byte("old"), 0)
+	_, mapping := mapForWriting(t, file.path, len("old"))
+	requireMapped(t, []byte("old"), mapping)
+	expireCaches := func() {
+		for _, cache := range file.mount.GetFileSystem().ListCaches(file.writer.GetInode()) {
+			cache.Expire()
+		}
+	}
+	// readTwice returns the result of a read into second, during which the pages are dropped.
+	readTwice := func(name string, first, second []byte) (result int) {
+		writer, _, err := openFileSystem(t, file.cluster).OpenPath(t.Context(), fs.Credentials{}, "/file"+name, unix.O_WRONLY|unix.O_CREAT, 0o644)
+		require.NoError(t, err)
+		writeInput := func() {
+			require.NoError(t, writer.Write(t.Context(), fs.Credentials{}, bytes.NewReader(bytes.Repeat([]byte("!"), mebibyte)), 0, mebibyte))
+		}
+		writeInput()
+		ring, input := openRing(t), openFile(t, file.path+name, unix.O_RDONLY|unix.O_DIRECT)
+		defer ring.close()
+		require.Equal(t, 1, ring.runRequest(t, asyncRequest{descriptor: input, data: first}))
+		writeInput()
+		fetch, allowFetches := file.blockFetches()
+		var reader sync.WaitGroup
+		reader.Go(func() { result = ring.runRequest(t, asyncRequest{descriptor: input, data: second}) })
+		fetch.wait(t, "fetch of the read")
+		expireCaches()
+		allowFetches()
+		reader.Wait()
+		return result
+	}
+	require.Equal(t, 1, readTwice(".private", make([]byte, 1), make([]byte, 1)))
+	require.Equal(t, -int(unix.EIO), readTwice(".mapped", mapping[:1], mapping[1:2]))
+}
+
+// The entry of a registered file does not show which file that is.
+func TestRingReadOfRegisteredFileIntoMappingSurvivesAnExpiry(t *testing.T) {
+	var result int
+	stored := readAcrossExpiry(t, func(t *testing.T, request asyncRequest) int {
+		request.isRegistered = true
+		result = runIOURing(t, request)
+		return 1
+	})
 	knownbug.ExpectFailure(t, "N16", func() error {
 		if stored != "!" {
-			return fmt.Errorf("the file has %q after the read and msync", stored)
+			return fmt.Errorf("the file has %q after a read with the result %d", stored, result)
 		}
 		return nil
 	})

@@ -31,6 +31,8 @@ type expiryState struct {
 	expiryCount int
 	// runningExpiryCount needs no mutex.
 	runningExpiryCount atomic.Int32
+	// lastExpiry is the end of the last expiry of pages. It needs no mutex.
+	lastExpiry progressTime
 	// grantEnd is the expiry of the subscription, which watchFiles has first seen at grantTime.
 	grantEnd, grantTime clock.Instant
 	// These report what watchFiles has started since grantTime.
@@ -63,6 +65,8 @@ func (f *mappedFile) Expire() {
 	// A lowering can be waiting for a writeback.
 	defer holdCount(&f.server.dropCount)()
 	defer holdCount(&f.runningExpiryCount)()
+	f.recordDropRisk()
+	defer f.lastExpiry.recordProgress()
 	f.coverSize(unboundedSize)
 	sequence := f.dropAllPages()
 	f.server.startStep(func(ctx context.Context) { f.discardCopies(ctx, sequence, selectEveryBlock) })
@@ -106,16 +110,22 @@ func holdCount(counter *atomic.Int32) (release func()) {
 func (s *Server) watchFiles(ctx context.Context) {
 	for clock.Sleep(ctx, watchInterval) {
 		all, writable, late := dropDurations{}, dropDurations{}, dropDurations{}
+		wasStopped := time.Since(s.lastWatch.getTime()) > missedRenewalDelay
 		for _, file := range s.listWatchedFiles() {
 			file.settleUpdates()
 			duration, isWritable := file.estimateDrop()
 			if all[file] = duration; isWritable {
 				writable[file] = duration
 			}
-			if file.watchRenewal() {
+			isLate := file.watchRenewal()
+			if isLate {
 				late[file] = duration
 			}
+			if isLate || wasStopped {
+				file.recordDropRisk()
+			}
 		}
+		s.lastWatch.recordProgress()
 		writable = writable.addContention()
 		for file, duration := range all.addContention() {
 			file.requestExpiryMargin(duration, writable[file])

@@ -61,6 +61,8 @@ type Server struct {
 	writebackCount atomic.Int32
 	writableFiles  writableFiles
 	commitProgress progressTime
+	// lastWatch is the last pass of watchFiles, and lastDropRisk the last call of recordDropRisk for a file that may have stores.
+	lastWatch, lastDropRisk progressTime
 	// failedInodes has a key for each file with mappedFile.unseenFailure.
 	failedInodes sync.Map
 	failureCount atomic.Uint64
