@@ -135,20 +135,21 @@ func TestCallsThroughAnotherNameWriteBackStores(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
 		path, remotePath := mounts.getPaths("file")
 		writeFile(t, path, []byte("0"))
+		remote := openFile(t, remotePath, unix.O_RDONLY) // A later open would commit the stores.
 		require.NoError(t, os.Link(path, path+".link"))
 		_, mapping := mapForWriting(t, path, 1)
 		link := openFile(t, path+".link", unix.O_RDWR)
 		require.NoError(t, unix.Flock(link, unix.LOCK_EX))
 		mapping[0] = 'A'
 		require.NoError(t, unix.Flock(link, unix.LOCK_UN))
-		requireContent(t, remotePath, []byte("A"))
+		require.Equal(t, "A", string(readAt(t, remote, 2, 0)))
 		mapping[0] = 'B'
 		require.NoError(t, unix.Fsync(link))
-		requireContent(t, remotePath, []byte("B"))
+		require.Equal(t, "B", string(readAt(t, remote, 2, 0)))
 		mapping[0] = 'C'
 		writeAt(t, link, []byte("D"), 0)
 		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-		requireContent(t, remotePath, []byte("D"))
+		require.Equal(t, "D", string(readAt(t, remote, 2, 0)))
 	})
 }
 
@@ -157,12 +158,13 @@ func TestUnlockWritesBackMappingThatIsNoLongerWritable(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
 		path, remotePath := mounts.getPaths("file")
 		writeFile(t, path, []byte("0"))
+		remote := openFile(t, remotePath, unix.O_RDONLY) // A later open would commit the stores.
 		descriptor, mapping := mapForWriting(t, path, 1)
 		require.NoError(t, unix.Flock(descriptor, unix.LOCK_EX))
 		mapping[0] = 'A'
 		require.NoError(t, unix.Mprotect(mapping, unix.PROT_READ))
 		require.NoError(t, unix.Flock(descriptor, unix.LOCK_UN))
-		requireContent(t, remotePath, []byte("A"))
+		require.Equal(t, "A", string(readAt(t, remote, 2, 0)))
 	})
 }
 

@@ -85,7 +85,8 @@ func (*callbackCache) Expire() {}
 // runAfterNextCommit calls function between the commit of the file's next change and the return of its call.
 func (f *remoteFile) runAfterNextCommit(t *testing.T, function func()) *fs.CacheSet {
 	subscriber := openFileSystem(t, f.cluster)
-	_, attributes, err := subscriber.OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDONLY, 0)
+	// An open for reading would commit the mount's stores.
+	_, attributes, err := subscriber.OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_WRONLY, 0)
 	require.NoError(t, err)
 	function = sync.OnceFunc(function)
 	set := subscriber.AddCache(attributes.Inode, &callbackCache{func(version fs.ContentVersion) {
