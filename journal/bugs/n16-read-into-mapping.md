@@ -20,7 +20,13 @@ A node also keeps its pages after its own writeback: the commit returns the vers
 
 An outage both delays a read and makes the mount expire the read's pinned buffer, so an AIO read into a mapping was almost certain to lose its bytes. Requests are synchronous now, so the thread is still in `io_submit`, and `DeliverRead` finds the buffer among its entries (`decodeRead`). It gives up if two entries contain the request, if the call has over 256, or if the process has an io_uring, because a store to the wrong buffer would corrupt the program. `TestAIOReadIntoMappingSurvivesAnExpiry` shows it. The two older tests of pinned pages would now pass whatever the mount drops, so they use reads that it does not deliver.
 
-**Still open:** io_uring, those AIO calls, reads of snapshots or through overlayfs, and `O_DIRECT` reads of another filesystem. `TestRingReadIntoMappingSurvivesAnExpiry` is an expected failure. A prototype on a small FUSE server recovered such bytes:
+## Ring reads across an expiry
+
+`findSubmittedBuffer` searches the entries of the process's rings, and of its `io_submit` whatever their number. If all that match the request name one buffer, the mount delivers the read. A ring keeps completed entries and the program can reuse a submitted one, so the search runs only around a missed renewal or an expiry, or after a read of over 1 s. The buffer is wrong only if the true entry has been reused and another has read the same bytes of that descriptor into a shared mapping.
+
+If the entries disagree, name a registered file, or the read comes through overlayfs, it gives `EIO`. That needs a candidate buffer in a shared mapping, and an expiry of writable pages on this mount during the request. `TestRingReadIntoMappingSurvivesAnExpiry` and `TestAmbiguousRingReadFailsOnlyIfItMayFillADroppedPage` show both.
+
+**Still open:** `O_DIRECT` reads of snapshots and of other filesystems, reused entries, and an unidentified buffer that is on another mount or is dropped before the request is read. `TestRingReadOfRegisteredFileIntoMappingSurvivesAnExpiry` is an expected failure. A prototype on a small FUSE server recovered such bytes:
 
 1. It held the writeback of the first page of an invalidation, which has then unmapped its whole range.
 2. `POSIX_FADV_DONTNEED` evicted the pages without another reference.

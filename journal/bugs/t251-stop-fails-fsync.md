@@ -8,6 +8,6 @@
 
 **Rejected.** Cancelling a blocked notification and repeating its update would let every retrieval precede its reply, and so remove the error entirely. But a program's own store to a page under writeback also blocks a notification, so a busy page could starve its update. That was not built.
 
-**What remains.** The retrieval still follows the reply if the program stores to the same bytes as the other mount, or if the kernel took the writeback before a notification that has since ended. A stop before that retrieval fails the next sync.
+**What remained** was a store to the same bytes as the other mount. [Its fix](u7-drop-during-an-update.md#a-drop-by-the-guard-or-the-kernel) has replaced `compareWriteback`.
 
-**Test.** `TestDropByTheGuardDuringAnUpdateFailsNoSync`. `TestDropByTheGuardKeepsAStoreThatRevertsAnUpdate` is an expected failure.
+**Test.** `TestDropByTheGuardDuringAnUpdateFailsNoSync`.

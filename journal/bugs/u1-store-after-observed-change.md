@@ -20,6 +20,6 @@
 
 **Cost.** The first read or `stat` after each change compares the fingerprints of all cached pages, if the file is open with `O_RDWR` and mapped. With 256 MiB of pages, on a machine with a load of about 100, a `pwrite` and a `pread` together took 14 and 18 ms instead of 6 (one run), and 14.5 ms instead of 4.3 in an independent test. An SQLite transaction with `mmap_size` took 78 and 143 ms instead of 70. A commit could return the version that it replaces, which would spare that comparison after the mount's own changes.
 
-**What remains** (U51). The observer can be on another mount than the store, and tell it by other means before the write has returned. Only the leader knows that a subscriber lags, so it would have to delay the reads of a change until the mounts with writable pages have acknowledged it, and exempt their own reads. That needs a flag in `Subscribe`, and the same rule in the lease proxies and the write delegations. It was not tried. Likewise, a write by this mount updates only its own pages, although its result can prove that an earlier change has committed.
+**What remains.** An observer on another mount is [U51](u51-write-observed-elsewhere.md). A write by this mount updates only its own pages, although its result can prove that an earlier change has committed.
 
-**Tests.** `TestStoreThatFollowsAnObservedWriteSurvives`, `TestStoreThatFollowsAnObservedTruncationSurvives`. `TestStoreThatFollowsAWriteObservedElsewhereSurvives` is an expected failure.
+**Tests.** `TestStoreThatFollowsAnObservedWriteSurvives`, `TestStoreThatFollowsAnObservedTruncationSurvives`.

@@ -15,6 +15,20 @@ The rename of a directory must find the files below it, but a file does not know
 
 **Cost.** While the mount has a writable mapping, a rename reads its entry once more, and the rename of a directory flushes each such file. With 500 mapped files, the latter took 42 ms instead of 5. While it remembers a loss, each rename of a directory lists that tree.
 
-**What remains.** Only the writer's mount knows of its stores. A rename on another mount, or a separate marker file, still needs `msync` first.
-
 **Tests.** `TestPublishingCallsCommitStoresFirst`, `TestPublishingCallsKeepFailingAfterLostStores`, `TestLostStoresStopBlockingARename`. The helper `reconnect` of the older tests probed the connection with `chmod`, which now fails after their lost stores, and uses `utimensat` instead.
+
+## A marker file, or a rename on another mount
+
+No call of the writer's mount concerns the file then. So an `open` for reading on any other client makes that mount flush it, by the [cache request of U51](u51-write-observed-elsewhere.md). The count of that fix is the rejected mark, except that a stale one fails nothing.
+
+The first design made the opener commit a change, and the mapper flush in its refresh. Read-only credentials cannot commit. And a flush waits for an `msync` before Linux 6.16, which waits for the refresh of the other mount, so two mappers could deadlock.
+
+**Cost.** Such an open takes three more round trips, and waits for the flush.
+
+**What remains.**
+
+- A descriptor that was opened before the stores. Each of its reads would need the request.
+- A mapper that is cut off or stopped until its subscription ends. To wait for its session would stall opens for 15 s after the failure of one machine, where 2 s are promised.
+- A failed writeback. The opener could be told, but only until the mapper closes the file.
+
+**Tests.** `TestOpenElsewhereCommitsStoresFirst`, `TestOpenWaitsForTheFlushOfAWritableCacheAcrossLeaders`. `TestEarlierDescriptorElsewhereReadsUnsyncedStores` is an expected failure.

@@ -10,6 +10,14 @@ By reading, a notification that failed was worse. The copy had the new bytes and
 
 **Rejected.** A retrieval before the reply, with the decision after it. The notification that is in progress may or may not have been applied, and its result can wait for the next page read, which in turn needs the decision. A timeout for the drop's wait was written first. It is not needed, because that wait is only for page locks that the drop needs anyway.
 
-**What remains.** The kernel, or [the guard of a stopped mount](t251-stop-fails-fsync.md), can still remove a page between such a writeback and its retrieval. The next sync then fails.
-
 **Tests.** `TestExpiryDuringAnUpdateLosesNoStore`, `TestFailedUpdateOfADirtyPageUndoesNoWrite`.
+
+## A drop by the guard or the kernel
+
+Those cannot wait for a late retrieval, so [a stop](t251-stop-fails-fsync.md) could still fail a sync. Every retrieval now precedes the reply to its writeback, which keeps the page in the cache. That is the rejected option, with the missing evidence: the retrieval counts only if no notification is running or the running one sleeps, and their count has not changed. The kernel then has exactly the earlier runs, and the bytes of the others are disregarded. This removed the late retrievals and `compareWriteback`.
+
+**Cost.** A writeback waits for the notifications of its pages while those advance.
+
+**What remains** (by reading). Before Linux 6.16 a writeback has a copy of its page, so it does not keep the page from an eviction or from the guard.
+
+**Test.** `TestDropByTheGuardKeepsAStoreThatRevertsAnUpdate`.

@@ -1,0 +1,23 @@
+# U51: a write that was observed on another mount overwrote a later store
+
+**Found by** an independent test of the fix of U1. A program on one mount read a write that had not returned, and told a program on another, which stored to those bytes. The update of that mapping came afterwards.
+
+**Cause.** Only a mount's own reads waited for the update of its pages.
+
+**Fix** (`fs/writable_cache.go`). Before it supplies the first page that can take a store, a mount marks its subscription as writable, and raises a count in the stat key. Each read gets that key anyway. If the count includes another client, the first read, `stat` or seek of a version sends a cache request. The leader passes it to the writable subscribers, and answers once they have updated their pages or expired. [U4](u4-published-without-stores.md) uses the same request to flush them.
+
+The request runs beside the subscription's refresh, and concerns only the mapping inode. So it waits for no inode lock, page of a splice or `msync`, and a page read can make it.
+
+**Rejected.**
+
+| Option | Reason |
+|---|---|
+| The reader waits for all subscribers, as a writer does | A refresh can wait for the reader's own page or inode lock. A version from the tail of a delegation cannot be published. |
+| The leader flags the results of reads, without a count | A new leader lacks the flag until the next renewal, and each lease and proxy would have to carry it. |
+| A key for each mapping client, which the end of its session removes | Each read would need a second lease. |
+
+**Cost.** Two commits for each time that a mount maps a file with `O_RDWR`, of which the first delays a fault. Neither changes a time, but each is a new version. While another mount has such a mapping, the first read of each version takes three more round trips, and waits for that mount's comparison, or up to 1.7 s if it is dead. A killed mount leaves the count too high for good, which costs that file one round trip for each open and version. Each `SEEK_DATA` and `SEEK_HOLE` also reads the attributes, usually under a lease. The stat key has a new field, whose absence means 0.
+
+**What remains.** The observer can be a mapping that takes stores too. Neither of two such mappings can be updated first, so both would have to block their loads before the commit. That needs a recall before each write, and a drop of pages that [a direct read may have pinned](n16-read-into-mapping.md). It was not built.
+
+**Tests.** `TestStoreThatFollowsAWriteObservedElsewhereSurvives`, `TestReadWaitsForTheUpdateOfAWritableCache`. `TestStoreThatFollowsAWriteInAnotherWritableMappingSurvives` is an expected failure.
