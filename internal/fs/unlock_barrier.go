@@ -10,6 +10,15 @@ import (
 type unlockBarrier struct {
 	mutex   sync.Mutex
 	pending map[chan struct{}]struct{}
+	// hook is nil, or the argument of SetUnlockHook.
+	hook func()
+}
+
+// SetUnlockHook makes hook precede each release of a lock by this client. It waits for the commits that DelayUnlocks cannot have been told of.
+func (f *FileSystem) SetUnlockHook(hook func()) {
+	f.unlocks.mutex.Lock()
+	defer f.unlocks.mutex.Unlock()
+	f.unlocks.hook = hook
 }
 
 // DelayUnlocks makes each later release of a lock by this client wait for end, which must follow within a timeout.
@@ -33,11 +42,14 @@ func (f *FileSystem) DelayUnlocks() (end func()) {
 // waitBeforeUnlock precedes the release of the locks of the selected holders. Not even the end of its caller may shorten it.
 // It must not hold the inode's semaphore, which a commit can need.
 func (file *File) waitBeforeUnlock(isSelected func(lockHolder) bool) {
+	if file.findFenceSession(isSelected) == 0 {
+		return
+	}
 	b := &file.fileSystem.unlocks
 	b.mutex.Lock()
-	pending := slices.Collect(maps.Keys(b.pending))
-	if b.mutex.Unlock(); len(pending) == 0 || file.findFenceSession(isSelected) == 0 {
-		return
+	hook, pending := b.hook, slices.Collect(maps.Keys(b.pending))
+	if b.mutex.Unlock(); hook != nil {
+		hook()
 	}
 	for _, done := range pending {
 		<-done

@@ -4,7 +4,7 @@
 
 **Cause.** An expiry answers writebacks before their commits, so the exit did not wait for them. The `close` of a killed process abandoned its wait and still released the locks. The release of another file's lock never waited.
 
-**Fix** (`fs/unlock_barrier.go`). A writeback that is answered before its publication delays every later release of a lock by its mount, because nothing tells which lock guards it. The wait precedes the inode's semaphore, which a commit can need.
+**Fix** (`fs/unlock_barrier.go`). A writeback that is answered before its publication delays every later release of a lock by its mount, because nothing tells which lock guards it. The guard of a stopped mount answers writebacks too, so for a minute after a stop or a missed renewal, a release waits for all writebacks that have arrived. The wait precedes the inode's semaphore, which a commit can need.
 
 **Rejected.** A release in the background, so that the killed process can exit at once. The kernel can give its owner ID to a new process, whose lock the late release would remove.
 

@@ -103,6 +103,7 @@ func (f *mappedFile) supplyPages(read *pagereads.Read, view *fs.View, data []byt
 	if f.needsCopies && !f.mayHaveStores.Swap(true) {
 		f.mutex.Unlock()
 		f.server.addWritableFileCount(1)
+		f.server.config.FileSystem.SetUnlockHook(f.server.waitForHandedOverWritebacks)
 		f.server.config.OnWritable(f.inode)
 		f.mutex.Lock()
 	}

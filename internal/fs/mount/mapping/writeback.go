@@ -105,6 +105,18 @@ func (f *mappedFile) delayUnlocks(committed <-chan struct{}) {
 	}
 }
 
+// waitForHandedOverWritebacks precedes each unlock. The guard answers writebacks around a missed renewal, also those that are in service.
+func (s *Server) waitForHandedOverWritebacks() {
+	if s.connection.WaitForHandover(); !s.MayDropPinnedPages() {
+		return
+	}
+	for _, file := range s.listWatchedFiles() {
+		if file.mayHaveStores.Load() {
+			file.waitUntilPublished()
+		}
+	}
+}
+
 // waitUnless reports whether done was closed before isBlocking returned true.
 func waitUnless(done <-chan struct{}, isBlocking func() bool) bool {
 	for !isBlocking() {
