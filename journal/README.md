@@ -417,6 +417,10 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t270-clone-takes-ownerless-engine](bugs/t270-clone-takes-ownerless-engine.md) | T270: a clone took an engine that an earlier release had last opened |  |
 | [t271-restore-relinks-running-node](bugs/t271-restore-relinks-running-node.md) | T271: `node restore` with another engine directory changed a running node |  |
 | [t440-overlapping-recalls-of-a-prefix](bugs/t440-overlapping-recalls-of-a-prefix.md) | T440: a lease proxy acknowledged a recall before its clients had |  |
+| [t400-raise-waits-for-a-page](bugs/t400-raise-waits-for-a-page.md) | T400 and T401: a splice of unchanged bytes was short, or gave `EINTR` |  |
+| [t402-unlock-precedes-stores](bugs/t402-unlock-precedes-stores.md) | T402: the stores of a killed lock holder overwrote the next holder's write |  |
+| [t403-lost-read-lock-permits-stores](bugs/t403-lost-read-lock-permits-stores.md) | T403: a process that had lost a read lock could store to a new mapping |  |
+| [u51-write-observed-elsewhere](bugs/u51-write-observed-elsewhere.md) | U51: a write that was observed on another mount overwrote a later store |  |
 | [u1-store-after-observed-change](bugs/u1-store-after-observed-change.md) | U1: a synced store was undone by a change that its thread had already read |  |
 | [u2-expiry-on-a-healthy-mount](bugs/u2-expiry-on-a-healthy-mount.md) | U2: a healthy mount dropped pinned pages |  |
 | [u3-truncating-create-keeps-pages](bugs/u3-truncating-create-keeps-pages.md) | U3: a truncating `open` that raced with a rename kept the file's pages |  |

@@ -418,3 +418,5 @@ Two tests changed with the behavior that they assert. `TestUpdateReplacesAnOlder
 `quota_limit_bypassed.py` expected a second commit of 8 MiB to succeed with 8 of 10 MiB used, and only the third to fail. It now requires `EDQUOT` from both. Not reviewed.
 
 `TestRecursiveCopy/*/recreated` and `aliases` required that `--update` from a snapshot overwrites another directory of the same cluster. With [T460](../bugs/t460-undelete-depends-on-paths.md) they require that it does not. Not reviewed.
+
+An `open` for reading now commits the stores of other mounts. `runAfterNextCommit` therefore opens its file with `O_WRONLY`. `TestCallsThroughAnotherNameWriteBackStores` and `TestUnlockWritesBackMappingThatIsNoLongerWritable` read through an earlier descriptor, or they would pass without the commits that they test. The former expected failure of U51 blocked the update until its read had returned, which that read now waits for, so its replacement suspends the subscription instead. Not reviewed.
