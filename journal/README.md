@@ -429,6 +429,8 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u6-idle-open-files](bugs/u6-idle-open-files.md) | U6: idle open files made mappings stale, and stall a mount |  |
 | [u7-drop-during-an-update](bugs/u7-drop-during-an-update.md) | U7: a drop during an update failed `msync`, or lost a store |  |
 | [u8-syncfs-skips-stores](bugs/u8-syncfs-skips-stores.md) | U8: `syncfs` succeeds without committing mapped stores |  |
+| [t470-queued-reads-time-out](bugs/t470-queued-reads-time-out.md) | T470: long reads in an advancing queue gave `EIO` |  |
+| [t471-client-paths-differ-from-linux](bugs/t471-client-paths-differ-from-linux.md) | T471 to T473: a trailing slash, `O_CREAT` with `O_DIRECTORY`, and 32-bit inode numbers |  |
 | [u9-read-into-write-only-mapping](bugs/u9-read-into-write-only-mapping.md) | U9: `read` into a mapping with `PROT_WRITE` alone gave `EFAULT` |  |
 | [u11-late-update-had-no-test](bugs/u11-late-update-had-no-test.md) | U11: the cancellation of a late update had no test |  |
 | [u12-undelete-destroys-live-entries](bugs/u12-undelete-destroys-live-entries.md) | U12: the undelete replaced and restricted live entries |  |

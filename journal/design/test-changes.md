@@ -405,7 +405,7 @@ Someone who wrote none of them reviewed those up to ae5c233.
 | The leak check exempts `TableUsage` | Slightly weaker: its sum was checked only before the deletions. `findLeakedUsage` now requires afterwards that each row is in a replica and not zero, that replicas agree, and that the sum is the root directory. |
 | The kernel version test, the scrub's minimum duration, and two tests of T227 | Changed with the design |
 
-Not reviewed: the merge seeds, and bd315eb, which removes the tests of the page cache of immutable files with that cache.
+The next section reviews bd315eb, which removes the tests of the page cache of immutable files with that cache. The checks of the merge seeds are not reviewed.
 
 **26db4a2 changes the timing of a failing test instead of the product.** `TestDecommissionMovesReplicasOffANodeThatFills` failed 1 of 29 runs from T230. [T230 is now fixed](../bugs/n57-decommissions-hang.md), and the test is again as it was before that commit.
 
@@ -413,10 +413,52 @@ Two tests changed with the behavior that they assert. `TestUpdateReplacesAnOlder
 
 **The soak's memory check omits the read cache.** It assumed that every cache fills in the first third of a run, but the read cache must now follow the machine's memory. Seed 4101 failed only that check: a mount grew from 2.3 to 4.3 GiB in 15 minutes. The limits and the workload are unchanged, and now apply to the resident memory less `nereid_read_cache_bytes`. The tests of `bytecache` check the cache's own limit.
 
-`TestFileOfAnotherConnectionBecomesBackingFile` raced with the reply to INIT, and failed 10 of 500 runs. It now opens a file first. Its assertions are unchanged. Not reviewed.
+`TestFileOfAnotherConnectionBecomesBackingFile` raced with the reply to INIT, and failed 10 of 500 runs. It now opens a file first. Its assertions are unchanged.
 
-`quota_limit_bypassed.py` expected a second commit of 8 MiB to succeed with 8 of 10 MiB used, and only the third to fail. It now requires `EDQUOT` from both. Not reviewed.
+`quota_limit_bypassed.py` expected a second commit of 8 MiB to succeed with 8 of 10 MiB used, and only the third to fail. It now requires `EDQUOT` from both.
 
 `TestRecursiveCopy/*/recreated` and `aliases` required that `--update` from a snapshot overwrites another directory of the same cluster. With [T460](../bugs/t460-undelete-depends-on-paths.md) they require that it does not. Not reviewed.
 
 An `open` for reading now commits the stores of other mounts. `runAfterNextCommit` therefore opens its file with `O_WRONLY`. `TestCallsThroughAnotherNameWriteBackStores` and `TestUnlockWritesBackMappingThatIsNoLongerWritable` read through an earlier descriptor, or they would pass without the commits that they test. The former expected failure of U51 blocked the update until its read had returned, which that read now waits for, so its replacement suspends the subscription instead. Not reviewed.
+
+## Review of the changes from ae5c233 to a410e5a1
+
+A reviewer who wrote none of them read the changed and removed lines of the tests, the scripts, the soak and the simulation. Up to 30da106c, a filter omitted the lines in which only identifiers changed. Changes that are not listed were as strict or stricter. Nobody else has checked the restorations.
+
+| Change | Verdict |
+|---|---|
+| `TestAsynchronousReadIsNeverTorn` went from 8 MiB to 3 (4f469212) | **Weaker, and restored:** 3 MiB lie within one chunk. It passed 20 of 20 runs. With the race detector one run took 151 s of the 240 s that its body may take, so that build keeps 3 MiB. |
+| `TestRemoteACLChangeDecidesNextCheck` went from 40 rounds to 20 (7eea8eba) | **Weaker, and restored.** It passed 20 of 20 runs, and 6 of 6 with the race detector. |
+| `TestDescriptorCacheIsBounded` repeats an inspection | Justified. Its thread is not yet blocked when it sends its ID, unlike the sender of a request. The bound is still exact. |
+| The soak's memory check omits the read cache | Justified: `TestCacheShrinksUnderPressureAndGrowsAfterwards` checks that cache's limit. **But it was skipped if every request for the metrics failed,** which is now a finding. No long soak has run since. |
+| The timer of `stopped_mount_stale_mapping.py` | As strict. The load begins while the mount is stopped, and a stale page answers at once. The mount resumes 10 s later, because a dropped page waits for it. |
+| The lists of `script_test.go` | **Weaker for T57,** whose marker became intermittent. Its script does not control the interval in which the bug shows. K15's script must now pass. |
+| The load of `TestAppendsWaitWhileTheirBatchesAdvance` | Justified. It asserts that the queue outlasts the timeout, and the case of its first form is the expected failure U40. |
+| A quarter of the snapshot seeds gained a schedule, and half of all seeds lease proxies | No check was removed, but **both change existing seeds,** so an earlier seed number no longer replays its run. Not restored: that would change them again. |
+| The concurrent test gained two methods | Stricter, and it changes the calls of existing seeds |
+| bd315eb deletes `sealed_test.go` and the test of seals | Their subject is gone |
+| `TestUnwritableMarkerDirectoryStopsNoNode` is deleted, a stalled marker delays every sync, and a lack of space deletes no snapshot | They asserted the bugs U24 and U22. The replacements are as exact. |
+| Locks of `O_RDONLY` descriptors now expect `ENOLCK`, and an update keeps the mode of a live directory | They asserted U49 and U12. The permitted locks are still checked. |
+| Two tests of reads into a mapping use io_uring, or two overlapping AIO reads | As strict. They keep the path on which the kernel fills the pages, and `TestAIOReadIntoMappingSurvivesAnExpiry` covers the other. |
+| `reconnect` probes with `Chtimes`, `TestFileOfAnotherConnectionBecomesBackingFile` opens a file first, and `quota_limit_bypassed.py` requires two refusals | The first two change only a wait. The third is stricter. |
+
+### Markers that passed either way
+
+| Bug | Runs that showed it | Now |
+|---|---|---|
+| T113 | 60 of 60 | Strict |
+| U41, N40 | 60 of 60, 20 of 20 | `ExpectFailureInAnyAttempt`, which fails if ten attempts pass |
+| K14 | 0 of 20 | Still intermittent. No request separates the kernel's two steps. |
+| T26 | 0 of 20 | Still intermittent. The tested kernel, 7.3, waits in `invalidate_inode_pages2_range_killable`, so **neither `killDuringInvalidation` test needs the guard there.** |
+
+T28 needs a kernel before 6.12, and has no marker.
+
+### Planted bugs for the lease proxies and the pause
+
+| Planted bug | Test | Failed runs |
+|---|---|---|
+| A proxy forwards no recall | `TestChangesAreVisibleThroughLeaseProxies` | 5 of 5 |
+| A proxy refreshes no subscriber | `TestWritesAreVisibleToMappingsThroughLeaseProxies` | 5 of 5 |
+| A barrier pauses no command | `TestSnapshotFollowsRealTimeOrderDespiteClockOffsets` | 10 of 10 |
+
+The soak is unchanged, and [misses the last](snapshot-access.md#the-soak).

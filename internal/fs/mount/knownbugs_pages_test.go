@@ -23,7 +23,7 @@ func expectIntermittentFailureOnMounts(t *testing.T, bugID string, check func(t 
 	})
 }
 
-// A splice takes the last page, and reads the cached size only afterwards.
+// A splice takes the last page, and reads the cached size only afterwards. No request separates the two, so the order cannot be forced.
 func TestSpliceOfGrowingFileNeverEndsInZeros(t *testing.T) {
 	expectIntermittentFailureOnMounts(t, "K14", func(t *testing.T, mounts mountPair) error {
 		readerPath, appenderPath := mounts.getPaths("file")
