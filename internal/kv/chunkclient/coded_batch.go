@@ -21,6 +21,8 @@ type fragmentBatchKey struct {
 type fragmentBatch struct {
 	// indexMask has a bit for each read. It is guarded by Client.batchMutex while the batch is open.
 	indexMask uint
+	// deadline is that of the first read, which makes the calls.
+	deadline *readDeadline
 	// fragments is valid once done is closed, and nil after a failure. Each read owns its element.
 	done      chan struct{}
 	fragments []*buffer.Buffer
@@ -47,7 +49,7 @@ func (c *Client) readFragmentInBatch(ctx context.Context, request *wire.RangeReq
 	c.batchMutex.Lock()
 	batch, isOpen := c.openBatches[key]
 	if !isOpen {
-		batch = &fragmentBatch{done: make(chan struct{})}
+		batch = &fragmentBatch{deadline: getReadDeadline(ctx), done: make(chan struct{})}
 		c.openBatches[key] = batch
 	}
 	isRepeated := batch.indexMask>>index&1 != 0
@@ -57,6 +59,7 @@ func (c *Client) readFragmentInBatch(ctx context.Context, request *wire.RangeReq
 		return nil
 	}
 	if isOpen {
+		getReadDeadline(ctx).awaited.Store(batch.deadline)
 		select {
 		case <-batch.done:
 			return batch.takeFragment(index)

@@ -2,6 +2,7 @@ package chunkclient
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -43,17 +44,35 @@ func (c *Client) withTransferTimeout(ctx context.Context, timeout time.Duration)
 func (c *Client) withReadTimeout(ctx context.Context, group uint64) (context.Context, context.CancelFunc) {
 	startTime := time.Now()
 	ctx, progress := rpc.WithProgress(ctx)
-	getDeadline := func() time.Time {
+	deadline := &readDeadline{getOwnTime: func() time.Time {
 		progressTime := getLaterTime(c.progress.GetLastEarlierEndTime(startTime), progress.GetLastTime())
 		return getLaterTime(progressTime, c.kv.GetExtendedStartTime(group, startTime)).Add(c.kv.GetTimeout())
-	}
-	return clock.WithSlidingTimeout(context.WithValue(ctx, readDeadlineKey{}, getDeadline), c.kv.GetTimeout(), getDeadline)
+	}}
+	return clock.WithSlidingTimeout(context.WithValue(ctx, readDeadlineKey{}, deadline), c.kv.GetTimeout(), deadline.getTime)
+}
+
+// readDeadline is the end of the timeout of one read.
+type readDeadline struct {
+	getOwnTime func() time.Time
+	// awaited is nil, or belongs to the last read that has fetched bytes for this one.
+	awaited atomic.Pointer[readDeadline]
 }
 
 type readDeadlineKey struct{}
 
+func getReadDeadline(ctx context.Context) *readDeadline {
+	return ctx.Value(readDeadlineKey{}).(*readDeadline)
+}
+
+func (d *readDeadline) getTime() time.Time {
+	if awaited := d.awaited.Load(); awaited != nil {
+		return getLaterTime(d.getOwnTime(), awaited.getOwnTime())
+	}
+	return d.getOwnTime()
+}
+
 // hasSpareTime reports whether the read of ctx, which began at startTime, has over half of its timeout left.
 func (c *Client) hasSpareTime(ctx context.Context, startTime time.Time) bool {
-	getDeadline, half := ctx.Value(readDeadlineKey{}).(func() time.Time), c.kv.GetTimeout()/2
-	return time.Since(startTime) < half || time.Until(getDeadline()) > half
+	half := c.kv.GetTimeout() / 2
+	return time.Since(startTime) < half || time.Until(getReadDeadline(ctx).getTime()) > half
 }

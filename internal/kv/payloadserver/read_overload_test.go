@@ -104,6 +104,36 @@ func TestQueuedReadIsNotRepeated(t *testing.T) {
 	})
 }
 
+// With a member down, the first read fetches the fragments of all.
+func TestReadsOfOneBatchShareItsProgress(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		client, hot := f.startHotReaders(1)[0], f.payloads[0]
+		readFragment := func(index int) error {
+			data, err := client.Chunks.ReadBytes(t.Context(), hot.group, hot.prefix, int64(index*hotReadLength), hotReadLength)
+			data.Release()
+			return err
+		}
+		for index := range f.voterCount {
+			if hot.reference.GetFragmentIndex(f.getSlot(index)) == 1 {
+				f.IsolateNode(index)
+			}
+		}
+		assert.NoError(t, readFragment(1))
+		time.Sleep(10 * time.Second)
+		f.Network.SetLatency(time.Millisecond, 0)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		f.Network.LimitBandwidth(client.Name, 25<<10)
+		startTime := time.Now()
+		for index := range 2 {
+			calls.Go(func() {
+				assert.NoError(t, readFragment(index))
+				assert.Greater(t, time.Since(startTime), kvclient.DefaultTimeout)
+			})
+		}
+	})
+}
+
 func TestQueuedReadEndsAfterFailures(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		isolatedFragmentCount int
