@@ -16,6 +16,9 @@ import (
 // HeartbeatInterval is the time between the heartbeats of a long transaction.
 const HeartbeatInterval = 2 * time.Second
 
+// commitHeartbeatInterval is the same for a slow commit. It leaves each heartbeat most of wire.OutcomeRetention to arrive.
+const commitHeartbeatInterval = wire.OutcomeRetention * 3 / 8
+
 // Commit applies transaction exactly once, and returns its outcome if it committed.
 //
 // If transaction.Id is nil, Commit uses a new ID. An ID may be passed to only one
@@ -66,8 +69,9 @@ func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transactio
 	call.afterFailure = func(refusal *wire.RangeError, err error) {
 		mayHaveApplied = mayHaveApplied || !isWithoutEffect(transaction, refusal, err)
 	}
-	startTime := clock.Now()
+	startTime, stopHeartbeats := clock.Now(), c.startCommitHeartbeats(ctx, transaction)
 	response, _, err := c.executeCall(ctx, call)
+	stopHeartbeats()
 	if errors.Is(err, ErrAborted) && mayHaveApplied {
 		err = fmt.Errorf("%w: an attempt has an unknown outcome, and its repetition was refused: %s", ErrUnavailable, err.Error())
 	}
@@ -84,6 +88,26 @@ func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transactio
 		return nil, ErrAborted
 	}
 	return response.Outcome, getOutcomeError(response.Outcome)
+}
+
+// startCommitHeartbeats keeps the ID of transaction from expiring while the call of ctx advances, until stop.
+// The leader protects only a request that has arrived. The heartbeats bypass the connection on which it may still be queued.
+func (c *Client) startCommitHeartbeats(ctx context.Context, transaction *wire.Transaction) (stop func()) {
+	ctx, progress := clock.WithCallProgress(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	anchorGroup, id := transaction.AnchorGroup, transaction.Id
+	timer := time.AfterFunc(commitHeartbeatInterval, func() {
+		heartbeatContext, _ := clock.WithSeparateCallProgress(WithUrgency(ctx))
+		for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, commitHeartbeatInterval) {
+			if time.Since(progress.GetLastTime()) < c.timeout {
+				_ = c.Heartbeat(heartbeatContext, anchorGroup, id) // The commit reports the outcome.
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // isWithoutEffect reports whether an attempt of transaction that has failed with refusal and err cannot have committed.

@@ -13,7 +13,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -73,7 +72,6 @@ func TestMergeDoesNotExpireARunningRequest(t *testing.T) {
 }
 
 func TestRequestDoesNotExpireWhileItArrives(t *testing.T) {
-	var commitErr error
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
 		const bytesPerSecond, arrivalSeconds = 32 << 10, 120
 		slowClient, otherClient := cluster.StartClient(), cluster.NewClient()
@@ -84,14 +82,13 @@ func TestRequestDoesNotExpireWhileItArrives(t *testing.T) {
 			puts = append(puts, kvclient.Put(getGroup(0), []byte{byte(index)}, &wire.Value{Data: make([]byte, bytesPerSecond)}))
 		}
 		var commits sync.WaitGroup
+		var commitErr error
 		commits.Go(func() { _, commitErr = commit(t.Context(), slowClient.KV, puts...) })
 		for range arrivalSeconds / 10 {
 			time.Sleep(10 * time.Second)
 			requireCommit(t, otherClient, newAddition(0, 1)) // The floor of an idle range does not rise.
 		}
-		if commits.Wait(); commitErr != nil {
-			require.ErrorContains(t, commitErr, "EXPIRED")
-		}
+		commits.Wait()
+		require.NoError(t, commitErr)
 	})
-	knownbug.ExpectFailure(t, "U40", func() error { return commitErr })
 }
