@@ -49,7 +49,7 @@
 // order of the descriptor (election.go). A range with nothing to do has no
 // goroutine, and its only message is one probe per follower in idleProbeInterval.
 //
-// A node whose clock is skewed, or whose log syncs far slower than the logs of its
+// A node whose clock is skewed, or whose disk, link or processor is far slower than those of its
 // peers, transfers its leadership away and campaigns last (transfer.go).
 //
 // No range stays without a leader, because a replica that lacks one keeps asking:

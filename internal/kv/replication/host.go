@@ -59,6 +59,7 @@ type Host struct {
 	firstVoteTime time.Duration
 	// avoidsLeadership is true while the clock is skewed or the disk or the link is slow.
 	avoidsLeadership      atomic.Bool
+	processorMonitor      liveness.ProcessorMonitor
 	isStalled             atomic.Bool
 	syncMonitor           liveness.SyncMonitor
 	transferLimiter       transferLimiter

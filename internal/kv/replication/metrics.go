@@ -46,6 +46,7 @@ func (h *Host) WriteMetrics(w metrics.Writer) {
 	w.WriteBool("clock_skewed", "Whether the node avoids leadership because of its clock.", health.IsClockSkewed)
 	w.WriteBool("disk_slow", "Whether the node avoids leadership because of its sync latency.", health.IsDiskSlow)
 	w.WriteBool("link_slow", "Whether the node avoids leadership because of its round trips.", h.linkProber.monitor.IsSlow())
+	w.WriteBool("processor_slow", "Whether the node avoids leadership because its requests wait for a processor.", h.processorMonitor.IsSlow())
 	w.WriteHistogram("log_sync_duration_seconds", "Time for which the Raft log waited for the disk.", &h.syncMonitor.Durations)
 	w.WriteCounter("failover_campaigns_total", "Campaigns that replicas began because they had lost their leader.", float64(h.failoverCampaignCount.Load()))
 	w.WriteCounter("elections_won_total", "Terms of leadership that began on the node, also by a transfer or a split.", float64(h.wonElectionCount.Load()))

@@ -27,8 +27,8 @@ type peer struct {
 	avoidsLeadership     atomic.Bool
 	// delay is a copy of rpc.Client.GetDelay at the last tick.
 	delay atomic.Int64
-	// roundTrip and syncLatency are the fields of those names in the last heartbeat.
-	roundTrip, syncLatency atomic.Int64
+	// roundTrip, syncLatency and runQueueDelay are the fields of those names in the last heartbeat.
+	roundTrip, syncLatency, runQueueDelay atomic.Int64
 	// heartbeatRoundTrip is the age of the last heartbeat's echo at its arrival, less the time for which the peer may have held it.
 	heartbeatRoundTrip atomic.Int64
 	// backlogEndTime is in the future while appends to the peer are overdue.
@@ -170,12 +170,13 @@ func (h *Host) tickPeers() {
 	}
 	h.updateWallClock()
 	health := h.GetNodeHealth()
-	isUnhealthy := health.IsClockSkewed || health.IsDiskSlow || h.linkProber.monitor.IsSlow()
+	isUnhealthy := health.IsClockSkewed || health.IsDiskSlow || h.linkProber.monitor.IsSlow() || h.processorMonitor.IsSlow()
 	avoidsLeadership := isUnhealthy || h.config.IsDrained != nil && h.config.IsDrained()
 	if wasAvoiding := h.avoidsLeadership.Swap(avoidsLeadership); avoidsLeadership && !wasAvoiding {
 		if isUnhealthy {
-			h.logger.Warn("wall clock, sync latency or round trip is far from that of the peers; transferring leadership",
-				"clock_offset", health.ClockOffset, "sync_latency", health.SyncLatency, "round_trip", h.linkProber.monitor.GetRoundTrip())
+			h.logger.Warn("wall clock, sync latency, round trip or run queue delay is far from that of the peers; transferring leadership",
+				"clock_offset", health.ClockOffset, "sync_latency", health.SyncLatency, "round_trip", h.linkProber.monitor.GetRoundTrip(),
+				"run_queue_delay", h.processorMonitor.GetRunQueueDelay())
 		}
 		for _, replica := range h.ListReplicas() {
 			replica.mailbox.post(func(inbox *inbox) { inbox.hasPeerChange = true })
@@ -245,6 +246,7 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 		ReceiverCounter:    p.counter,
 		SyncLatency:        int64(h.syncMonitor.GetLatency(now)),
 		RoundTrip:          int64(h.linkProber.monitor.GetRoundTrip()),
+		RunQueueDelay:      int64(h.processorMonitor.GetRunQueueDelay()),
 		WallTime:           h.config.Clock.ReadWall(),
 		TimestampOffset:    h.config.WallClock.GetTimestampOffset(),
 		AvoidsLeadership:   h.avoidsLeadership.Load(),
@@ -298,6 +300,7 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	}
 	p.syncLatency.Store(heartbeat.SyncLatency)
 	p.roundTrip.Store(heartbeat.RoundTrip)
+	p.runQueueDelay.Store(heartbeat.RunQueueDelay)
 	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership
 	if heartbeat.RequestsHeartbeats {
 		p.requestExpiry = now + liveness.Duration

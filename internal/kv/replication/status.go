@@ -33,7 +33,7 @@ type MemberStatus struct {
 	IsReplicating bool
 }
 
-// AvoidsLeadership reports whether the node is drained, or has a skewed clock, a slow disk or a slow link.
+// AvoidsLeadership reports whether the node is drained, or has a skewed clock, or a slow disk, link or processor.
 func (h *Host) AvoidsLeadership() bool {
 	return h.avoidsLeadership.Load()
 }

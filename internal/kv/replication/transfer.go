@@ -14,7 +14,7 @@ import (
 // transferTimeout limits each phase of a transfer, during which proposals wait. A phase that times out after MsgTimeoutNow costs an election.
 var transferTimeout = detector.Timeout{Base: 500 * time.Millisecond, RoundTripCount: 2}
 
-// campaignBackoff is how long a leader that has stepped down for a full disk or a slow link leaves the election to the others.
+// campaignBackoff is how long a leader that has stepped down for a full disk, a slow link or a slow processor leaves the election to the others.
 const campaignBackoff = 3 * time.Second
 
 // transferState is a transfer of leadership. It waits for the end of the delegated
@@ -53,7 +53,7 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 	}
 	target := r.GetDescriptor().FindReplica(nodeID)
 	if !r.leader.canLead(target) {
-		return fmt.Errorf("node %x is not a live voter of range %x with all its rows, a correct clock, and a fast disk and link", nodeID, r.rangeID)
+		return fmt.Errorf("node %x is not a live voter of range %x with all its rows, a correct clock, and a fast disk, link and processor", nodeID, r.rangeID)
 	}
 	if r.host.hasBacklog(nodeID) { // MsgTimeoutNow would time out behind the backlog, which costs an election.
 		return fmt.Errorf("node %x has a backlog of appends, and cannot take over range %x", nodeID, r.rangeID)
@@ -126,8 +126,8 @@ func (l *leaderState) maintainTransfer(now time.Duration) {
 	switch {
 	case hasFailed && current.hasSentTimeoutNow:
 		r.stepDown() // Only a new term can have a lease.
-	case hasFailed && r.host.linkProber.monitor.IsSlow() && r.GetDescriptor().HasMajority(r.host.isOtherMemberLive):
-		l.leaveElectionToOthers() // The entries are queued on the slow link. An election needs none of them.
+	case hasFailed && (r.host.linkProber.monitor.IsSlow() || r.host.processorMonitor.IsSlow()) && r.GetDescriptor().HasMajority(r.host.isOtherMemberLive):
+		l.leaveElectionToOthers() // The entries are queued on the slow link or processor. An election needs none of them.
 	case hasFailed:
 		r.lease.updateLeadership(func(next *leadership) { next.transfer = nil })
 	case transfer.holdsProposals && !current.hasSentTimeoutNow && !waitsForApplies:

@@ -19,8 +19,10 @@ const (
 // Sample is the load of a node at one time.
 type Sample struct {
 	Writes, Reads Statistics
-	// SchedulerDelay is how long a runnable goroutine has waited for a processor.
+	// SchedulerDelay is how late a timer has woken a goroutine, which then runs ahead of the run queue.
 	SchedulerDelay time.Duration
+	// RunQueueDelay is how long a request waits for a processor behind the other runnable goroutines.
+	RunQueueDelay time.Duration
 	// AverageStoreTime is the part of Writes.AverageDeliveryTime that follows the arrival of the bytes.
 	AverageStoreTime time.Duration
 }
@@ -44,12 +46,13 @@ func (m *PressureMeter) AddSample(sample Sample) *wire.Pressure {
 		}
 		return s.Writes.QueueDelay
 	})
-	queueDelay := max(schedulerDelay, readDelay, writeDelay)
+	processorDelay := m.getMedian(func(s Sample) time.Duration { return s.SchedulerDelay + s.RunQueueDelay })
+	queueDelay := max(processorDelay, readDelay, writeDelay)
 	if m.isSaturated = queueDelay >= saturationDelay || m.isSaturated && queueDelay >= TargetDelay; !m.isSaturated {
 		return nil
 	}
 	pressure := &wire.Pressure{Resource: wire.Pressure_NETWORK, QueueDelayNanoseconds: int64(queueDelay)}
-	if schedulerDelay >= busySchedulerDelay {
+	if schedulerDelay >= busySchedulerDelay || processorDelay >= TargetDelay {
 		pressure.Resource = wire.Pressure_PROCESSOR
 	} else if readDelay > writeDelay || sample.isLimitedByDisk() {
 		pressure.Resource = wire.Pressure_DISK

@@ -23,6 +23,7 @@ func TestPressureNamesTheSaturatedResource(t *testing.T) {
 		"slow link":            {Sample{Writes: queue, AverageStoreTime: time.Millisecond}, wire.Pressure_NETWORK},
 		"slow writes":          {Sample{Writes: singleSender, AverageStoreTime: 900 * time.Millisecond}, wire.Pressure_DISK},
 		"slow reads":           {Sample{Reads: queue}, wire.Pressure_DISK},
+		"long run queue":       {Sample{RunQueueDelay: 300 * time.Millisecond}, wire.Pressure_PROCESSOR},
 		"slow processor":       {Sample{Writes: queue, SchedulerDelay: 20 * time.Millisecond, AverageStoreTime: time.Second}, wire.Pressure_PROCESSOR},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,7 @@ package flowcontrol
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// sampleInterval is no multiple of the usual periods of a CPU quota, whose throttling the samples would otherwise miss.
 	sampleInterval = 193 * time.Millisecond
+	// requestWakeupCount counts the goroutines that a request waits for: the reader of its connection, and its handler.
+	requestWakeupCount = 2
 	// backfillSenderID is the sender of the node's own requests. No Sender has it.
 	backfillSenderID = 0
 )
@@ -168,9 +171,19 @@ func (r *Receiver) Run(ctx context.Context, getSyncLatency func() time.Duration)
 			ticked.updateScheduler(func(now time.Time) { ticked.scheduler.Tick(nodeDelay, now) })
 		}
 		r.saturation.Store(meter.AddSample(credit.Sample{
-			Writes: r.writes.getStatistics(), Reads: r.reads.getStatistics(), SchedulerDelay: schedulerDelay, AverageStoreTime: r.diskWrites.getAverageDuration(),
+			SchedulerDelay: schedulerDelay, RunQueueDelay: measureRunQueueDelay(),
+			Writes: r.writes.getStatistics(), Reads: r.reads.getStatistics(), AverageStoreTime: r.diskWrites.getAverageDuration(),
 		}))
 	}
+}
+
+// measureRunQueueDelay passes through the end of the run queue as often as the simplest request does.
+func measureRunQueueDelay() time.Duration {
+	startTime := time.Now()
+	for range requestWakeupCount {
+		runtime.Gosched()
+	}
+	return time.Since(startTime)
 }
 
 // GetPressure returns nil unless the node is saturated or stalled. The caller must not modify the result.

@@ -159,14 +159,16 @@ type NodeHeartbeat struct {
 	WallTime        int64         `protobuf:"varint,11,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// timestamp_offset is the highest Command.timestamp_offset that the sender knows.
 	TimestampOffset int64 `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
-	// avoids_leadership is true while the sender has a skewed clock, a slow disk or a slow link.
+	// avoids_leadership is true while the sender has a skewed clock, or a slow disk, link or processor.
 	AvoidsLeadership bool `protobuf:"varint,12,opt,name=avoids_leadership,json=avoidsLeadership,proto3" json:"avoids_leadership,omitempty"`
 	// declines_grant is true while the receiver's heartbeats are overdue at the sender.
 	DeclinesGrant bool `protobuf:"varint,13,opt,name=declines_grant,json=declinesGrant,proto3" json:"declines_grant,omitempty"`
 	// sync_latency is the longest recent sync of the sender's log, in nanoseconds.
 	SyncLatency int64 `protobuf:"varint,14,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
 	// round_trip is the longest recent one of the sender's link probes, in nanoseconds, or 0.
-	RoundTrip     int64 `protobuf:"varint,15,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	RoundTrip int64 `protobuf:"varint,15,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// run_queue_delay is the recent wait of the sender's goroutines for a processor, in nanoseconds.
+	RunQueueDelay int64 `protobuf:"varint,16,opt,name=run_queue_delay,json=runQueueDelay,proto3" json:"run_queue_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +311,13 @@ func (x *NodeHeartbeat) GetSyncLatency() int64 {
 func (x *NodeHeartbeat) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *NodeHeartbeat) GetRunQueueDelay() int64 {
+	if x != nil {
+		return x.RunQueueDelay
 	}
 	return 0
 }
@@ -1199,7 +1208,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"#internal/net/wire/replication.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"F\n" +
 	"\fWriteCounter\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xa8\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xd0\x05\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1220,7 +1229,8 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x0edeclines_grant\x18\r \x01(\bR\rdeclinesGrant\x12!\n" +
 	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x0f \x01(\x03R\troundTripJ\x04\b\x1e\x10\x1f\"%\n" +
+	"round_trip\x18\x0f \x01(\x03R\troundTrip\x12&\n" +
+	"\x0frun_queue_delay\x18\x10 \x01(\x03R\rrunQueueDelayJ\x04\b\x1e\x10\x1f\"%\n" +
 	"\tLinkProbe\x12\x18\n" +
 	"\apadding\x18\x01 \x01(\fR\apadding\"\xba\a\n" +
 	"\vRaftMessage\x121\n" +

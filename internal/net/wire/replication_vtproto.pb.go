@@ -59,6 +59,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.DeclinesGrant = m.DeclinesGrant
 	r.SyncLatency = m.SyncLatency
 	r.RoundTrip = m.RoundTrip
+	r.RunQueueDelay = m.RunQueueDelay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -450,6 +451,13 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.RunQueueDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunQueueDelay))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RoundTrip != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTrip))
@@ -1403,6 +1411,9 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	if m.RoundTrip != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTrip))
 	}
+	if m.RunQueueDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunQueueDelay))
+	}
 	if m.TimestampOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampOffset))
 	}
@@ -2095,6 +2106,25 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunQueueDelay", wireType)
+			}
+			m.RunQueueDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunQueueDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
