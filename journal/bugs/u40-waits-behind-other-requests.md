@@ -14,6 +14,8 @@ Four more waits had no progress, and now share that of the call for which they w
 
 The lower of two floors was rejected for a merge: the other range has deleted outcomes above it, so a repetition could apply twice.
 
-**What remains.** A request that needs over 40 s to reach its leader still gives `EIO`. Its client could repeat it under a new ID, but only if it knew that no coordinator had committed it and forgotten the outcome. `TestRequestDoesNotExpireWhileItArrives` is an expected failure.
+**A request that needed over 40 s to reach its leader** had an expired ID on arrival. A repetition under a new ID would take as long. A commit that advances now sends a heartbeat for its ID every 15 s, on the control connection, as a long transaction does (`TestRequestDoesNotExpireWhileItArrives`).
 
-**Cost.** A merge is postponed while its range is that slow.
+**A read that joined another read's batch of fragments** timed out while those arrived. A trace of T229 showed it. It now shares that read's timeout (`TestReadsOfOneBatchShareItsProgress`).
+
+**Cost.** A merge is postponed while its range is that slow. A slow commit causes a small one every 15 s.

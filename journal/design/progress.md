@@ -58,5 +58,4 @@ Formerly any slow command of a range was an advance for every request there, wha
 ## Limits
 
 - If the anchor's own entry stalls, later attempts of that request count as no progress at all. One that then needs over 25 s fails.
-- A request that needs over 40 s to reach its leader still expires. Its client cannot tell that from a forgotten outcome.
 - A handler that waits only for the processor reports nothing. The 48 delays cover it.

@@ -62,3 +62,14 @@ func TestNodeWithASaturatedProcessorLeadsIfAnotherIsDrained(t *testing.T) {
 		assert.Equal(t, []int{1}, c.listNodesThatAvoidLeadership())
 	})
 }
+
+func TestOnlyRepeatedLongWaitsForTheProcessorAreASaturation(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		h := c.nodes[0].process.Load()
+		for range 6 {
+			require.False(t, h.processorMonitor.IsSlow())
+			h.processorMonitor.RecordSample(time.Minute, h.listProcessorReports(), h.readClock())
+		}
+		require.True(t, h.processorMonitor.IsSlow())
+	})
+}

@@ -11,10 +11,12 @@ import (
 const (
 	// A request waits in the run queue at least twice, and a commit about ten times.
 	minSlowRunQueueDelay = 50 * time.Millisecond
-	// Over half of processorSampleCount samples must be slow, which takes over 3 s. A pause delays only one.
-	processorSampleCount = 61
-	// reportedSampleCount samples suffice for the peers, so that they learn of a general overload before they act on their own.
-	reportedSampleCount = 5
+	// The delay must have been that long in over half of processorWindowTicks.
+	processorWindowTicks = int(6 * time.Second / TickInterval)
+	// reportedWindowTicks suffice for the peers, so that they learn of a general overload before they act on their own.
+	reportedWindowTicks = int(time.Second / TickInterval)
+	// A sample stands for the ticks that it has taken, up to maxSampleTicks, so that a pause is no saturation.
+	maxSampleTicks = 10
 	// slowProcessorHoldDuration follows the last evidence, which the loss of the leadership may itself have ended.
 	slowProcessorHoldDuration = 5 * time.Minute
 	// At most one in slowProcessorDivisor nodes begins a hold, so that a load which follows the leadership does not keep moving.
@@ -24,10 +26,11 @@ const (
 // ProcessorMonitor decides whether a node's requests wait far longer for a processor than those of its peers. It is safe for concurrent use.
 type ProcessorMonitor struct {
 	mutex sync.Mutex
-	// delays holds the last samples, newest first.
-	delays      [processorSampleCount]time.Duration
-	isSlow      bool
-	holdEndTime time.Duration
+	// delays holds the delay in each of the last ticks, newest first.
+	delays        [processorWindowTicks]time.Duration
+	reportedDelay time.Duration
+	isSlow        bool
+	holdEndTime   time.Duration
 }
 
 // ProcessorReport is what the last heartbeat of a live peer has said.
@@ -40,9 +43,13 @@ type ProcessorReport struct {
 func (m *ProcessorMonitor) RecordSample(delay time.Duration, peers []ProcessorReport, now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	copy(m.delays[1:], m.delays[:])
-	m.delays[0] = delay
-	ownDelay, candidateCount, fastCount := m.computeMedian(processorSampleCount), 0, 0
+	tickCount := min(1+int(max(delay, 0)/TickInterval), maxSampleTicks)
+	copy(m.delays[tickCount:], m.delays[:])
+	for index := range tickCount {
+		m.delays[index] = delay
+	}
+	ownDelay, candidateCount, fastCount := m.computeMedian(processorWindowTicks), 0, 0
+	m.reportedDelay = max(ownDelay, m.computeMedian(reportedWindowTicks))
 	for _, peer := range peers {
 		if peer.AvoidsLeadership {
 			continue
@@ -62,17 +69,17 @@ func (m *ProcessorMonitor) RecordSample(delay time.Duration, peers []ProcessorRe
 }
 
 // computeMedian requires m.mutex.
-func (m *ProcessorMonitor) computeMedian(sampleCount int) time.Duration {
+func (m *ProcessorMonitor) computeMedian(tickCount int) time.Duration {
 	delays := m.delays
-	slices.Sort(delays[:sampleCount])
-	return delays[sampleCount/2]
+	slices.Sort(delays[:tickCount])
+	return delays[tickCount/2]
 }
 
 // GetRunQueueDelay returns the value to report to the peers.
 func (m *ProcessorMonitor) GetRunQueueDelay() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return max(m.computeMedian(processorSampleCount), m.computeMedian(reportedSampleCount))
+	return m.reportedDelay
 }
 
 // IsSlow reports whether the node should avoid leadership.
