@@ -11,6 +11,7 @@ Found by a review of the checks.
 - Any `EIO` in the half of the seeds whose timeout is 0.5 or 2 s, which a failover can exceed. Those seeds exist to produce unknown outcomes.
 - Any `EIO` under lost messages, longer delays and stalled goroutines, which can stop any link.
 - An outage of a range that the call did not need, and a full disk that it did not need.
+- The refusal of a snapshot for lack of space, in a seed with faults.
 - For a sequence of calls outside the recorded histories, an outage in the last 50 s.
 
 **Result.** The first 980 seeds of four classes had no violation.

@@ -64,7 +64,7 @@ func (p *partialEpoch) buildPublication(safeEpoch int64) []*wire.Operation {
 // passedEpochs tells which epoch every session has passed for an inode.
 type passedEpochs struct {
 	safeEpoch, partialEpoch, recoveryEpoch int64
-	unpinned                schema.InodeSet
+	unpinned                               schema.InodeSet
 }
 
 func newPassedEpochs(epoch, partial *wire.Value) passedEpochs {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -71,7 +72,9 @@ func (w *snapshotWorkload) runStep(c *client) {
 	default:
 		w.checkError(c, "publish a file", w.publishAndUnlink(c))
 	}
-	isRefused := errors.Is(err, namedsnapshot.ErrCreationFailed) && slices.Contains(w.scenario.Faults, "decommission")
+	// Full disks and nodes that are down can leave less than namedsnapshot.MinAvailablePercent.
+	isRefused := errors.Is(err, namedsnapshot.ErrCreationFailed) &&
+		(slices.Contains(w.scenario.Faults, "decommission") || w.scenario.permitsErrors() && strings.Contains(err.Error(), "space is available"))
 	if !isRefused {
 		w.checkError(c, "a call on a snapshot", err)
 	}
