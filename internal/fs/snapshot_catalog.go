@@ -8,8 +8,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // SnapshotDirectoryName is the unlisted name under which a directory offers its versions, unless an entry has that name.
@@ -19,17 +21,22 @@ const SnapshotDirectoryName = ".snapshots"
 var ErrSnapshotDamaged = kvclient.ErrNamedSnapshotDamaged
 
 // ListSnapshots returns the snapshots that have been created and not deleted, the oldest first.
-func (f *FileSystem) ListSnapshots(ctx context.Context) (snapshots []*Snapshot, _ error) {
+func (f *FileSystem) ListSnapshots(ctx context.Context) ([]*Snapshot, error) {
 	records, err := namedsnapshot.NewCatalog(f.kv).List(ctx)
+	return buildSnapshots(f.kv, f.content, records), err
+}
+
+// buildSnapshots omits the records that are not readable. Without store, the snapshots can read only metadata.
+func buildSnapshots(client *kvclient.Client, store *content.Store, records []*wire.NamedSnapshot) (snapshots []*Snapshot) {
 	for _, record := range records {
 		if record.IsReadable() {
 			snapshots = append(snapshots, &Snapshot{
 				Name: record.Name, CreationTime: time.Unix(0, record.CreationTime), Timestamp: record.Timestamp,
-				readStore: kvclient.NewNamedSnapshotReader(f.kv, record.Timestamp), content: f.content,
+				readStore: kvclient.NewNamedSnapshotReader(client, record.Timestamp), content: store,
 			})
 		}
 	}
-	return snapshots, err
+	return snapshots
 }
 
 // OpenSnapshot returns the snapshot with name, or ENOENT.
@@ -54,20 +61,25 @@ func (f *FileSystem) ResolveSnapshotPath(ctx context.Context, credentials Creden
 	if err != nil {
 		return nil, nil, err
 	}
-	directory, err := snapshot.GetAttributes(ctx, walk.parent)
+	attributes, err := snapshot.continueWalk(ctx, walk)
+	return snapshot, attributes, err
+}
+
+// continueWalk takes a walk for which isAtSnapshotName holds, with the name of s.
+func (s *Snapshot) continueWalk(ctx context.Context, walk *pathWalk) (*Attributes, error) {
+	directory, err := s.GetAttributes(ctx, walk.parent)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	ancestors, err := snapshot.ListAncestors(ctx, directory)
+	ancestors, err := s.ListAncestors(ctx, directory)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if err := credentials.CheckAccess(MayExecute, ancestors...); err != nil {
-		return nil, nil, err
+	if err := walk.credentials.CheckAccess(MayExecute, ancestors...); err != nil {
+		return nil, err
 	}
 	walk.inode, walk.names = directory.Inode, walk.names[1:]
-	attributes, err := snapshot.runWalk(ctx, walk)
-	return snapshot, attributes, err
+	return s.runWalk(ctx, walk)
 }
 
 // isAtSnapshotName reports whether the walk has ended with err because w.names[0] follows the unlisted SnapshotDirectoryName.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // formatPollInterval suits the moment between the first elections of a new cluster and Format.
@@ -27,7 +30,7 @@ func WaitUntilFormatted(ctx context.Context, client *kvclient.Client) error {
 	}
 }
 
-// WaitForPath returns once path resolves. It sends no request while the entries on
+// WaitForPath returns once path resolves, also in a snapshot. It sends no request while the entries on
 // the path are unchanged, and outlasts outages. It opens no inode, so it needs no
 // FileSystem, whose session costs a commit per heartbeat.
 func WaitForPath(ctx context.Context, client *kvclient.Client, credentials Credentials, path string) error {
@@ -37,6 +40,9 @@ func WaitForPath(ctx context.Context, client *kvclient.Client, credentials Crede
 	reader := newTransactor(client)
 	for ctx.Err() == nil {
 		walk, err := reader.walkPath(ctx, credentials, path, true)
+		if errors.Is(err, syscall.ENOENT) && walk.name == SnapshotDirectoryName {
+			err = resolveInSnapshots(ctx, client, walk)
+		}
 		switch {
 		case kvclient.IsOutage(err), errors.Is(err, syscall.ESTALE):
 		case errors.Is(err, syscall.ENOENT):
@@ -48,6 +54,29 @@ func WaitForPath(ctx context.Context, client *kvclient.Client, credentials Crede
 		}
 	}
 	return ctx.Err()
+}
+
+// resolveInSnapshots continues a walk that has ended at SnapshotDirectoryName, and adds the catalog to walk.entries.
+func resolveInSnapshots(ctx context.Context, client *kvclient.Client, walk *pathWalk) error {
+	catalog, version, err := namedsnapshot.NewCatalog(client).ReadVersion(ctx)
+	if err != nil {
+		return err
+	}
+	liveEntries := slices.Clip(walk.entries)
+	defer func() {
+		walk.entries = append(liveEntries, entryVersion{storeKey{group: wire.SnapshotCatalogGroup, key: string(wire.SnapshotCatalogKey())}, version})
+	}()
+	for _, snapshot := range buildSnapshots(client, nil, catalog.GetSnapshots()) {
+		if len(walk.names) == 0 { // The directory exists once any snapshot contains its parent.
+			if _, err := snapshot.GetAttributes(ctx, walk.parent); !errors.Is(err, syscall.ENOENT) {
+				return err
+			}
+		} else if snapshot.Name == walk.names[0] {
+			_, err := snapshot.continueWalk(ctx, walk)
+			return err
+		}
+	}
+	return syscall.ENOENT
 }
 
 // WaitForEntry returns once directory has the entry name. Like WaitForPath, it does not poll.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 // startCall runs call in a goroutine, and returns the channel of its result.
@@ -53,6 +56,35 @@ func TestWaitForPathIsWokenByTheCommit(t *testing.T) {
 		writer.renamePath("results", "old")
 		writer.renamePath("scratch", "results")
 		assertWoken(t, result)
+	})
+}
+
+func TestWaitForPathFollowsSnapshots(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		client := testcluster.Start(t, testcluster.Config{RunsMaintenance: true}).NewClient()
+		fileSystem, err := fs.Open(t.Context(), fs.Config{KV: client})
+		require.NoError(t, err)
+		defer fileSystem.Close()
+		startWait := func(path string) <-chan error {
+			return startCall(func() error { return fs.WaitForPath(t.Context(), client, superuser, path) })
+		}
+		catalog := namedsnapshot.NewCatalog(client)
+		index, root, inner := startWait("/.snapshots"), startWait("/.snapshots/second"), startWait("/results/.snapshots/second/.")
+		absent := startWait("/.snapshots/first/results")
+		assertBlocked(t, index)
+		_, err = catalog.Create(t.Context(), "first")
+		require.NoError(t, err)
+		assertWoken(t, index)
+		_, err = fileSystem.MakeDirectory(t.Context(), superuser, fs.RootInode, "results", 0o755)
+		require.NoError(t, err)
+		assertBlocked(t, root)
+		assertBlocked(t, inner)
+		_, err = catalog.Create(t.Context(), "second")
+		require.NoError(t, err)
+		assertWoken(t, root)
+		assertWoken(t, inner)
+		assertBlocked(t, absent)
 	})
 }
 

@@ -68,12 +68,7 @@ func (r *Renewer) FollowAuthority(ctx context.Context) {
 // exchangeRevision reports the CA in the credential file to a connected node, and returns the revision of the node, or zero.
 // It first adopts a later CA from that file, because the nodes may already refuse the one in memory.
 func (r *Renewer) exchangeRevision(ctx context.Context) certificate.Revision {
-	var savedRevision certificate.Revision
-	if saved, err := r.Credential.LoadSaved(); err == nil {
-		if savedRevision = saved.GetAuthority().GetRevision(); savedRevision.IsAfter(r.Credential.GetAuthority().GetRevision()) {
-			r.Credential.Replace(saved)
-		}
-	}
+	savedRevision := r.Credential.AdoptSaved()
 	ctx, cancel := context.WithTimeout(ctx, revisionTimeout)
 	defer cancel()
 	response, addresses := &wire.AuthorityRevision{}, r.Client.ListConnectedAddresses()

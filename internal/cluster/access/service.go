@@ -124,6 +124,9 @@ func (s *Service) AdmitPeer(peer certificate.Peer) error {
 	if peer.Issuer != nil && !s.config.Credential.GetAuthority().IsTrustedIssuer(peer.Issuer) {
 		return fmt.Errorf("%v opened this connection with a certificate of a CA that has since been retired", peer.Identity)
 	}
+	if s.isOfAnotherClone(peer.Identity) {
+		return s.refuseCloneCredential(peer.Identity)
+	}
 	s.registry.merge(buildCredentialRecord(peer.Identity))
 	return s.checkRevocation(peer.Identity)
 }

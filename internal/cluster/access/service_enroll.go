@@ -55,6 +55,7 @@ func (s *Service) handleJoin(_ context.Context, request *wire.JoinRequest, _ *bu
 		return nil, nil, err
 	}
 	identity := setLifetime(certificate.Identity{ID: certificate.ID(randomid.GenerateSecure(64)), Name: request.Name, Role: certificate.Role(token.Role)}, s.config.CertificateLifetime)
+	identity.CloneID = s.getCloneID()
 	revision := s.getRevision() // The certificate has this CA or a later one.
 	response, err := s.issueCertificate(identity, request.PublicKey)
 	record := buildCredentialRecord(identity)

@@ -52,8 +52,10 @@ type checker struct {
 	inodeMutex sync.Mutex
 	// inodeBlocks holds the complete inodes, sorted by number, in one block per range. No block is empty.
 	inodeBlocks [][]inodeRecord
-	// surplusEntries name a missing inode, or give a directory a second name. inodeMutex guards it.
+	// surplusEntries name a missing inode. inodeMutex guards it.
 	surplusEntries []*wire.Row
+	// referrersByDirectory maps each directory with several names to the directories that have those. inodeMutex guards it.
+	referrersByDirectory map[uint64][]uint64
 	// incompleteGroups lack a key, or have a wrong entry count. inodeMutex guards it.
 	incompleteGroups []groupSummary
 	// sources has the files with chunks. inodeMutex guards it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -61,6 +62,8 @@ func (r *repairer) repairTree(ctx context.Context) error {
 	switch {
 	case len(r.surplusEntries) > 0:
 		return repairEach(ctx, slices.Values(r.surplusEntries), r.removeEntry)
+	case len(r.referrersByDirectory) > 0:
+		return repairEach(ctx, slices.Values(slices.Sorted(maps.Keys(r.referrersByDirectory))), r.removeFormerNames)
 	case len(r.incompleteGroups) > 0:
 		return repairEach(ctx, slices.Values(r.incompleteGroups), r.completeInode)
 	case len(r.cycleMembers) > 0:

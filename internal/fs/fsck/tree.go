@@ -105,7 +105,7 @@ func (c *checker) checkEntry(directory *inodeRecord, row *wire.Row) {
 	if target.isDirectory() {
 		directory.subdirectoryCount++
 		if target.nameCount > 1 {
-			c.surplusEntries = append(c.surplusEntries, row.CloneVT())
+			c.recordFurtherName(target, row.Group)
 		}
 		if target.parent != row.Group {
 			c.reportProblem(KindWrongParent, number, "its parent is %#x, but it is entry %q of directory %#x", target.parent, name, row.Group)

@@ -46,6 +46,19 @@ func (c *Credential) LoadSaved() (*Credential, error) {
 	return saved, err
 }
 
+// AdoptSaved takes a later Revision from the file of c, which another process may have renewed. It returns that of the file, or zero.
+func (c *Credential) AdoptSaved() Revision {
+	saved, err := c.LoadSaved()
+	if err != nil {
+		return Revision{}
+	}
+	revision := saved.GetAuthority().GetRevision()
+	if revision.IsAfter(c.GetAuthority().GetRevision()) {
+		c.Replace(saved)
+	}
+	return revision
+}
+
 // SaveRenewal writes renewed to the file of c. It undoes no removal, no later join and no later Revision.
 func (c *Credential) SaveRenewal(renewed *Credential) error {
 	c.saveMutex.Lock()

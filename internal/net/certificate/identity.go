@@ -33,6 +33,8 @@ type Identity struct {
 	// Name describes the machine to people. It need not be unique.
 	Name string
 	Role Role
+	// CloneID is the cluster ID of the clone that the holder has joined, or 0.
+	CloneID ID
 	// The certificate is valid from MaxClockOffset before IssueTime until ExpiryTime.
 	IssueTime, ExpiryTime time.Time
 }
@@ -46,7 +48,11 @@ func (i Identity) String() string {
 }
 
 func (i Identity) buildSubject() pkix.Name {
-	return pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, SerialNumber: i.ID.String()}
+	subject := pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, SerialNumber: i.ID.String()}
+	if i.CloneID != 0 {
+		subject.Organization = []string{i.CloneID.String()}
+	}
+	return subject
 }
 
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
@@ -58,6 +64,11 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	identity := Identity{
 		ID: id, Name: subject.CommonName, Role: Role(subject.OrganizationalUnit[0]),
 		IssueTime: certificate.NotBefore.Add(MaxClockOffset), ExpiryTime: certificate.NotAfter,
+	}
+	if len(subject.Organization) > 0 {
+		if identity.CloneID, err = ParseID(subject.Organization[0]); err != nil {
+			return Identity{}, fmt.Errorf("the clone ID of certificate %q: %w", subject, err)
+		}
 	}
 	return identity, identity.Role.Validate()
 }

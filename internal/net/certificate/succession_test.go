@@ -65,3 +65,14 @@ func TestLateRenewalRestoresNoFormerCA(t *testing.T) {
 		assert.Equal(t, step.expected.GetRevision(), saved.GetAuthority().GetRevision())
 	}
 }
+
+func TestHandshakeUsesTheRenewalOfAnotherProcess(t *testing.T) {
+	first, path := certificatetest.GenerateAuthority(t), filepath.Join(t.TempDir(), "credential.pem")
+	second, secondOnly := generateSuccessor(t, first)
+	require.NoError(t, issueAtOffset(t, first, certificate.RoleWorker, 0).Save(path))
+	running, err := certificate.LoadCredential(path)
+	require.NoError(t, err)
+	require.NoError(t, issueAtOffset(t, second, certificate.RoleWorker, 0).Save(path))
+	_, err = performHandshake(t, issueAtOffset(t, secondOnly, certificate.RoleNode, 0), running.NewClientTLS(nil))
+	assert.NoError(t, err)
+}

@@ -71,7 +71,12 @@ func NewJoinTLS(digest Fingerprint) *tls.Config {
 
 // checkNodeAuthorities returns an error unless c trusts the first of a node's CAs, which has issued its certificate.
 func (c *Credential) checkNodeAuthorities(authorities []*x509.Certificate) error {
-	own, issuer := c.GetAuthority(), Authority{Certificate: authorities[0]}
+	issuer := Authority{Certificate: authorities[0]}
+	// The node may have retired the CA in memory, because the file has its successor. The client sends its certificate after this check.
+	if issuer.GetRevision().Rank > c.GetAuthority().GetRevision().Rank {
+		c.AdoptSaved()
+	}
+	own := c.GetAuthority()
 	switch {
 	case own.IsTrustedIssuer(issuer.Certificate):
 		return nil
