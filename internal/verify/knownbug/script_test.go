@@ -20,10 +20,9 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
-	"closed_file_refuses_flock":        "U50",
-	"copy_after_outage_fails":          "T223",
-	"deadlock_across_two_mounts":       "T235",
-	"clone_credential_writes_original": "T242",
+	"closed_file_refuses_flock":  "U50",
+	"copy_after_outage_fails":    "T223",
+	"deadlock_across_two_mounts": "T235",
 }
 
 // intermittentBugIDs has the scripts of the same kind whose bug does not show in every run.
@@ -34,8 +33,6 @@ var intermittentBugIDs = map[string]string{
 	"killed_mount_shortens_committed_write":             "K13",
 	"closed_gate_kill_gives_eperm":                      "T232",
 	"remote_truncation_interrupts_splice":               "N36",
-	// Four commands must end within 5 s after the mount's start.
-	"retire_ca_cuts_off_running_mount": "U32",
 	// The calls are random, and the bug has shown in one run.
 	"conversion_charges_other_project": "U36",
 	// The load saturates a process only if the machine is slow or busy enough.
@@ -45,6 +42,8 @@ var intermittentBugIDs = map[string]string{
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
 var fixedBugIDs = map[string]string{
+	"clone_credential_writes_original":                "T242",
+	"retire_ca_cuts_off_running_mount":                "U32",
 	"deleted_small_files_keep_space":                  "U30",
 	"snapshot_retains_earlier_deletions":              "U30",
 	"revoked_mount_reads_snapshot":                    "T239",
