@@ -32,9 +32,9 @@ func newACLEnableCommand() *cobra.Command {
 	return bindSession(&cobra.Command{
 		Use:   "enable",
 		Short: "Let files have ACLs, permanently",
-		Long: `Let files have POSIX ACLs. This needs root, and cannot be undone. Afterwards,
-mount each worker again. A permission check of a user who does not own the file
-then takes one more FUSE request.`,
+		Long: `Let files have POSIX ACLs. This needs root and an administrator's credential, and
+cannot be undone. Afterwards, mount each worker again. A permission check of a user
+who does not own the file then takes one more FUSE request.`,
 	}, func(ctx context.Context, fileSystem *fs.FileSystem, credentials fs.Credentials) error {
 		if err := fileSystem.EnableACLs(ctx, credentials); err != nil {
 			return err

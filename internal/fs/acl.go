@@ -3,6 +3,7 @@ package fs
 // Both ACLs of an inode are in its access key, so each lease and each condition on its mode covers them.
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -28,6 +29,11 @@ func (f *FileSystem) EnableACLs(ctx context.Context, credentials Credentials) er
 // BuildACLEnabling returns the operation of EnableACLs.
 func BuildACLEnabling() *wire.Operation {
 	return kvclient.Put(schema.CounterGroup, schema.ACLSettingKey(), &wire.Value{Fields: []int64{1}})
+}
+
+// IsACLSettingOperation reports whether operation has the key of BuildACLEnabling.
+func IsACLSettingOperation(operation *wire.Operation) bool {
+	return operation.GetGroup() == schema.CounterGroup && bytes.Equal(operation.GetKey(), schema.ACLSettingKey())
 }
 
 // AreACLsEnabled reports whether any client has called EnableACLs.

@@ -62,10 +62,9 @@ func resolveInSnapshots(ctx context.Context, client *kvclient.Client, walk *path
 	if err != nil {
 		return err
 	}
-	liveEntries := slices.Clip(walk.entries)
-	defer func() {
-		walk.entries = append(liveEntries, entryVersion{storeKey{group: wire.SnapshotCatalogGroup, key: string(wire.SnapshotCatalogKey())}, version})
-	}()
+	catalogVersion := entryVersion{storeKey{group: wire.SnapshotCatalogGroup, key: string(wire.SnapshotCatalogKey())}, version}
+	watchedEntries := slices.Concat(walk.entries, []entryVersion{catalogVersion})
+	defer func() { walk.entries = watchedEntries }() // The entries of a snapshot never change.
 	for _, snapshot := range buildSnapshots(client, nil, catalog.GetSnapshots()) {
 		if len(walk.names) == 0 { // The directory exists once any snapshot contains its parent.
 			if _, err := snapshot.GetAttributes(ctx, walk.parent); !errors.Is(err, syscall.ENOENT) {

@@ -40,6 +40,8 @@ func authorizeRangeRequest(caller certificate.Identity, request *wire.RangeReque
 		return fmt.Errorf("%w: %v cannot change snapshots, which requires the admin role", rpc.ErrAccessDenied, caller)
 	case caller.Role != certificate.RoleAdmin && slices.ContainsFunc(request.GetTransaction().GetOperations(), isQuotaOperation):
 		return fmt.Errorf("%w: %v cannot change quotas, which requires the admin role", rpc.ErrAccessDenied, caller)
+	case caller.Role != certificate.RoleAdmin && slices.ContainsFunc(request.GetTransaction().GetOperations(), fs.IsACLSettingOperation):
+		return fmt.Errorf("%w: %v cannot enable ACLs, which requires the admin role", rpc.ErrAccessDenied, caller)
 	case caller.Role != certificate.RoleReadOnly:
 		return nil
 	case !isReaderRequest(request, uint64(caller.ID)):
