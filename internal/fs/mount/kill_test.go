@@ -78,7 +78,13 @@ func findGuard(t *testing.T, processID int) int {
 func killDuringInvalidation(t *testing.T, killsGuard bool, check func(processID int, results chan error)) {
 	server, mountPoint := startMountProcess(t, func(cluster *testcluster.Cluster, started *mount.Mount) {
 		// The invalidation waits for the lock of a page whose bytes never arrive.
-		invalidate := sync.OnceFunc(func() { go started.InvalidateOpenFiles() })
+		invalidate := sync.OnceFunc(func() {
+			go func() {
+				for range time.Tick(100 * time.Millisecond) { // The first fetch can be that of a direct read.
+					started.InvalidateOpenFiles()
+				}
+			}()
+		})
 		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
 			isFetch := strings.HasPrefix(source, "client") && (method == kvclient.MethodExecuteBulk || method == payloadclient.MethodFetch)
 			if isFetch {
@@ -95,6 +101,11 @@ func killDuringInvalidation(t *testing.T, killsGuard bool, check func(processID 
 	defer func() { _ = unix.Unmount(mountPoint, unix.MNT_FORCE) }() // It ends the calls of a failed test. The mount is busy, and stays.
 	results := make(chan error, 1)
 	go func() { results <- getError(unix.Sendfile(target, source, nil, mebibyte)) }()
+	// Some kernels, such as 6.12.124, splice without the page cache. Readahead locks a page there too.
+	waitUntil(t, "sendfile waits", func() bool {
+		return slices.ContainsFunc(listThreadFiles(os.Getpid(), "syscall"), func(content string) bool { return strings.HasPrefix(content, fmt.Sprint(unix.SYS_SENDFILE, " ")) })
+	})
+	go func() { _ = unix.Fadvise(source, 0, int64(os.Getpagesize()), unix.FADV_WILLNEED) }() // The invalidation shows its effect.
 	waitUntil(t, "the invalidation waits for the page", func() bool {
 		return slices.ContainsFunc(listThreadFiles(server.Process.Pid, "wchan"), func(function string) bool { return strings.Contains(function, "folio") })
 	})
