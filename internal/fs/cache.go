@@ -199,7 +199,8 @@ func (s *CacheSet) findStoredKey() []byte {
 	return nil
 }
 
-// Register implements kvclient.Subscriber. The key depends on the session's pin, and is deleted with it at the latest.
+// Register implements kvclient.Subscriber. The key depends on the session's pin, and is deleted with it at the latest,
+// unless it has a long extension. The leader finds such a key by its mark.
 func (s *CacheSet) Register(ctx context.Context, clientID uint64, extension time.Duration) error {
 	f, inode := s.fileSystem, s.open.inode
 	return s.open.runExclusively(ctx, func(ctx context.Context) error {
@@ -215,9 +216,12 @@ func (s *CacheSet) Register(ctx context.Context, clientID uint64, extension time
 			return err
 		}
 		fields := []int64{wire.SubscriberFieldClientID: int64(clientID), wire.SubscriberFieldExtension: int64(extension)}
+		put := kvclient.Put(inode, schema.SubscriberKey(sessionID), &wire.Value{Fields: fields})
+		if extension > wire.MaxSubscriptionExtension {
+			put = put.WithMark()
+		}
 		outcome, err := f.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{
-			kvclient.Check(inode, schema.PinKey(sessionID), kvclient.Exists()),
-			kvclient.Put(inode, schema.SubscriberKey(sessionID), &wire.Value{Fields: fields}),
+			kvclient.Check(inode, schema.PinKey(sessionID), kvclient.Exists()), put,
 		}})
 		if err != nil {
 			return kvclient.IgnoreConditionError(err) // Without a pin, the subscription stays unregistered.

@@ -34,7 +34,11 @@ type testCache struct {
 
 func (c *testClient) addCache(path string, needsEveryChange bool) *testCache {
 	cache := &testCache{}
-	cache.set = c.AddCache(c.openFile(path).GetInode(), cache)
+	openFile := c.openFile
+	if c.IsReadOnly() {
+		openFile = c.openFileForReading
+	}
+	cache.set = c.AddCache(openFile(path).GetInode(), cache)
 	c.t.Cleanup(func() { cache.set.RemoveCache(cache) })
 	version, err := cache.set.Confirm(c.t.Context(), fs.ContentVersion{}, needsEveryChange)
 	require.NoError(c.t, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
@@ -117,11 +119,82 @@ func TestSubscriberWithOnlyLateHeartbeatsBlocksNoWriter(t *testing.T) {
 	})
 }
 
+// openReadOnlyClient returns a client whose extension is at most wire.MaxSubscriptionExtension.
+func (c *testCluster) openReadOnlyClient() *testClient {
+	process := c.StartClient()
+	kv := kvclient.New(kvclient.Config{RPC: process.RPC, SeedAddresses: c.ListAddresses(), UsesLeases: true, OwnerID: 1 << 63, Logger: c.GetLogger()})
+	c.t.Cleanup(kv.Close)
+	fileSystem, err := fs.Open(c.t.Context(), fs.Config{KV: kv, Logger: c.GetLogger()})
+	require.NoError(c.t, err)
+	c.t.Cleanup(fileSystem.Close)
+	return &testClient{FileSystem: fileSystem, t: c.t, process: process}
+}
+
+func (c *testClient) openFileForReading(path string) *fs.File {
+	file, _, err := c.OpenPath(c.t.Context(), superuser, path, syscall.O_RDONLY, 0)
+	require.NoError(c.t, err)
+	return file
+}
+
+func TestSubscriberKeepsItsCacheWhileRenewalsTakeSeconds(t *testing.T) {
+	for _, delay := range []time.Duration{1400 * time.Millisecond, 2 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				file := cluster.openClient().openFile("file")
+				cache := addSlowCache(cluster, cluster.openClient())
+				raiseLatency(cluster, delay)
+				time.Sleep(30 * time.Second)
+				_, err := cache.set.Confirm(t.Context(), fs.ContentVersion{}, true)
+				require.NoError(t, err)
+				expiryCount := cache.countExpiries()
+				time.Sleep(30 * time.Second)
+				require.Equal(t, expiryCount, cache.countExpiries())
+				appendAndCheck(t, file, cache)
+			})
+		})
+	}
+}
+
+func TestReaderStoresNoLongExtension(t *testing.T) {
+	isPermitted := func(operation *wire.Operation) bool {
+		return fs.IsReaderOperation(operation, func(uint64) bool { return true })
+	}
+	register := func(extension time.Duration) *wire.Operation {
+		return kvclient.Put(schema.RootInode, schema.SubscriberKey(1), &wire.Value{Fields: []int64{wire.SubscriberFieldExtension: int64(extension)}})
+	}
+	assert.True(t, isPermitted(register(wire.MaxSubscriptionExtension)))
+	assert.False(t, isPermitted(register(wire.MaxSubscriptionExtension+1)))
+	assert.False(t, isPermitted(kvclient.Update(schema.RootInode, schema.SubscriberKey(1), kvclient.AddToField(wire.SubscriberFieldExtension, 1))))
+}
+
+func TestLongSubscriptionOutlastsItsSessionAndItsLeader(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+		cache, inode := addSlowCache(cluster, reader), file.GetInode()
+		raiseLatency(cluster, 2*time.Second)
+		time.Sleep(30 * time.Second)
+		cluster.WaitUntil("a grant has just arrived", func() bool { return cache.set.GetExpiry().Sub(clock.Now()) > 10*time.Second })
+		key, _ := cache.set.GetRegistrationKey()
+		cluster.Network.Isolate(reader.process.Name)
+		cluster.Network.SetLatency(0, 0)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, fs.NewSessionTable(cluster.kv).RemoveEndedSession(t.Context(), schema.ParseTrailingID(key)))
+		require.NotContains(t, cluster.listKeys(inode), string(schema.PinKey(schema.ParseTrailingID(key))))
+		leaderIndex := cluster.WaitForLeader(inode)
+		cluster.CrashNode(leaderIndex)
+		cluster.RestartNode(leaderIndex)
+		require.False(t, cache.set.HasExpired())
+		appendAndCheck(t, file, cache)
+		time.Sleep(wire.MaxLongSubscriptionExtension)
+		require.NotContains(t, cluster.listKeys(inode), string(key))
+	})
+}
+
 // Even a keepalive takes longer than it protects the registration.
 func TestSubscriberWithOnlyLateGrantsBlocksNoWriter(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		file := cluster.openClient().openFile("file")
-		cache := addSlowCache(cluster, cluster.openClient())
+		cache := addSlowCache(cluster, cluster.openReadOnlyClient())
 		raiseLatency(cluster, 2200*time.Millisecond)
 		require.True(t, cache.set.HasExpired())
 		appendAndCheck(t, file, cache)
@@ -130,7 +203,8 @@ func TestSubscriberWithOnlyLateGrantsBlocksNoWriter(t *testing.T) {
 
 func TestWaitForAGrantFailsIfEachEndsBeforeItArrives(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cache := addSlowCache(cluster, cluster.openClient())
+		cluster.openClient().openFile("file")
+		cache := addSlowCache(cluster, cluster.openReadOnlyClient())
 		raiseLatency(cluster, 2200*time.Millisecond)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.AfterFunc(10*kvclient.DefaultTimeout, cancel).Stop()

@@ -137,7 +137,9 @@ func buildPinChangeNotice(inode uint64) *wire.Operation {
 // removePin removes a pin together with the session's locks on inode.
 func (t *transactor) removePin(ctx context.Context, sessionID, inode uint64) error {
 	_, err := t.runTransaction(ctx, inode, func(a *attempt) error {
-		a.addMutations(kvclient.Delete(inode, schema.PinKey(sessionID)), kvclient.Delete(inode, schema.SubscriberKey(sessionID)), buildPinChangeNotice(inode))
+		endsWithSession := kvclient.FieldAtMost(wire.SubscriberFieldExtension, int64(wire.MaxSubscriptionExtension))
+		unregister := kvclient.Delete(inode, schema.SubscriberKey(sessionID)).WithGuards(endsWithSession)
+		a.addMutations(kvclient.Delete(inode, schema.PinKey(sessionID)), unregister, buildPinChangeNotice(inode))
 		_, _, err := a.updateLockTable(inode, func(table locktable.Table) (locktable.Table, error) {
 			return table.RemoveSession(sessionID), nil
 		})

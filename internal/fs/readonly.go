@@ -28,7 +28,10 @@ func IsReaderOperation(operation *wire.Operation, isOwned func(id uint64) bool) 
 	}
 	id := schema.ParseTrailingID(key)
 	if schema.IsInode(group) {
-		isReaderKey := bytes.Equal(key, schema.PinKey(id)) || bytes.Equal(key, schema.SubscriberKey(id)) || bytes.Equal(key, schema.ViewLeaseKey(id))
+		// A long extension would delay the writers after a failover, and keep the key after its session.
+		isShortRegistration := bytes.Equal(key, schema.SubscriberKey(id)) && operation.GetUpdate() == nil &&
+			operation.GetPut().GetField(wire.SubscriberFieldExtension) <= int64(wire.MaxSubscriptionExtension)
+		isReaderKey := bytes.Equal(key, schema.PinKey(id)) || isShortRegistration || bytes.Equal(key, schema.ViewLeaseKey(id))
 		return isOwned(id) && isReaderKey && isSmallMutation(operation)
 	}
 	// A key of the pin index has the session before the inode.

@@ -68,7 +68,13 @@ By calculation, a renewal takes 5.6 s at 1.4 s, which is about the longest grant
 | 1.4 s | `open`, a truncation and two writes still wait after 325 s | They give `EIO` after 73 to 148 s. The other seven succeed within 62 s. |
 | 2 s | Ten give `EIO` after 254 s at most. The cause was not traced. | Not run again |
 
-**Those calls still fail,** although every range has its majority. A longer grant would only move that limit, so their success needs a size cache that works without a subscription.
+**They now succeed.** Two limits made every grant useless: the extension of at most 5 s, and the end of the registration with its session, 8 s after a keepalive that itself takes that long. Beyond 5 s, the extension is now 2.5 renewals, up to 20 s. Such a key is marked, stays when its session is removed, and is deleted by the leader after its last grant, as that of a lease proxy is. In one run each at 1.4 and 2 s, all eleven calls succeeded: the writes and the truncation within 24 s, and `open` with a read in 112 and 160 s.
+
+`TestSubscriberKeepsItsCacheWhileRenewalsTakeSeconds` and `TestLongSubscriptionOutlastsItsSessionAndItsLeader` cover it.
+
+**Cost.** A writer waits up to 21.7 s for a mount that fails while its renewals take 8 s. Writes scan their file's registrations for 21 s after a failover, instead of 6 s.
+
+**What remains.** By calculation, those calls fail from a delay of about 4 s. A read-only credential keeps the limit of 5 s, because it must not block writers for longer, so its `open` still fails from 1.4 s. Both need a size cache that works without a subscription.
 
 ## Slow prepares
 

@@ -26,7 +26,8 @@ type Subscriber interface {
 	ExpireBlocked(ctx context.Context, version wire.HeaderVersion) bool
 	// Register stores clientID and extension in a key under wire.SubscriberPrefix, in the group of the subscription.
 	Register(ctx context.Context, clientID uint64, extension time.Duration) error
-	// GetRegistrationKey returns that key, or nil. Only the leader can delete it before retentionEnd. It must not block.
+	// GetRegistrationKey returns that key, or nil. Only the leader can delete it before retentionEnd,
+	// or at any time if its extension exceeds wire.MaxSubscriptionExtension. It must not block.
 	GetRegistrationKey() (key []byte, retentionEnd clock.Instant)
 	// ForgetRegistration is called when the key has been deleted. It must not block.
 	ForgetRegistration()
@@ -85,6 +86,7 @@ func (c *Client) Subscribe(group uint64, key []byte, subscriber Subscriber) *Sub
 	s := &Subscription{
 		client: c, key: cacheKey{group, string(key)}, subscriber: subscriber, startTime: clock.Now(),
 		requestSlot: clock.NewCallMutex(), registrationSlot: clock.NewCallMutex(), needsEveryChange: c.isUpstream(),
+		extensionState: extensionState{maxExtension: c.getMaxExtension()},
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -18,10 +18,14 @@ const (
 	minRenewalSeriesLength = 3
 	// extensionFactor is the ratio of an extension to the duration of a renewal.
 	extensionFactor = 3
+	// longExtensionFactor replaces it beyond wire.MaxSubscriptionExtension. It is just enough for two renewals.
+	longExtensionFactor = 2.5
 )
 
 // extensionState is the part of a Subscription that selects its extension.
 type extensionState struct {
+	// maxExtension is constant.
+	maxExtension time.Duration
 	// desiredExtension is for the next registration. It falls only to 0.
 	desiredExtension time.Duration
 	// storedExtension is the extension of the last registration that has succeeded.
@@ -35,15 +39,18 @@ type extensionState struct {
 	sentMargin time.Duration
 	// One of these counts the latest series of renewals, and the other is 0.
 	slowRenewalCount, fastRenewalCount int
+	lastRenewalDuration                time.Duration
 }
 
 // observeRenewal takes the duration of the attempt that a leader has answered. It reports whether the
 // extension has ended. The caller must then reduce its expiry to the expiry of the grant without the extension.
 func (e *extensionState) observeRenewal(duration time.Duration, isExtended bool) (hasEnded bool) {
-	if duration >= minSlowRenewalDuration {
+	repeatedDuration := min(duration, e.lastRenewalDuration) // One pause must cause no long extension.
+	if e.lastRenewalDuration = duration; duration >= minSlowRenewalDuration {
 		e.slowRenewalCount, e.fastRenewalCount = e.slowRenewalCount+1, 0
 		if e.slowRenewalCount >= minRenewalSeriesLength {
-			e.desiredExtension = min(max(e.desiredExtension, (extensionFactor*duration).Round(time.Second)), wire.MaxSubscriptionExtension)
+			extension := max(min(extensionFactor*duration, wire.MaxSubscriptionExtension), time.Duration(longExtensionFactor*float64(repeatedDuration)))
+			e.desiredExtension = min(max(e.desiredExtension, extension.Round(time.Second)), e.maxExtension)
 		}
 		return false
 	}
@@ -88,7 +95,17 @@ func (s *Subscription) beginGrantRequest(ctx context.Context, wait *grantWait) c
 
 // addMargin returns what the leader adds to a grant for extension and margin.
 func addMargin(extension, margin time.Duration) time.Duration {
+	if extension > wire.MaxSubscriptionExtension {
+		return min(extension+margin, wire.MaxLongSubscriptionExtension)
+	}
 	return min(extension+margin, wire.MaxSubscriptionExtension)
+}
+
+func (c *Client) getMaxExtension() time.Duration {
+	if c.IsReadOnly() {
+		return wire.MaxSubscriptionExtension
+	}
+	return wire.MaxLongSubscriptionExtension
 }
 
 // RequestExpiryMargin asks that writers wait for margin longer after the call of Subscriber.Expire, up to

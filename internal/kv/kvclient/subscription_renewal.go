@@ -190,7 +190,7 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 	if isGranted {
 		expiry := getExpiry(result, sendTime)
 		if isExtended {
-			expiry = s.limitToRetention(request.RegistrationKey, sendTime, expiry)
+			expiry = s.limitToRetention(request, sendTime, expiry)
 		}
 		if s.proxyNodeID != 0 {
 			s.cancelAtGrantor(request.Sequence)
@@ -213,11 +213,13 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 	}
 }
 
-// limitToRetention returns expiry, or the earlier time from which key can be deleted.
-func (s *Subscription) limitToRetention(key []byte, sendTime, expiry clock.Instant) clock.Instant {
+// limitToRetention returns expiry, or the earlier time from which the key of request can be deleted. It needs the mutex.
+func (s *Subscription) limitToRetention(request *wire.Subscribe, sendTime, expiry clock.Instant) clock.Instant {
 	switch currentKey, retentionEnd := s.subscriber.GetRegistrationKey(); {
-	case !bytes.Equal(key, currentKey):
+	case !bytes.Equal(request.RegistrationKey, currentKey):
 		return sendTime
+	case request.ExtensionNanoseconds > int64(wire.MaxSubscriptionExtension) && s.extension > wire.MaxSubscriptionExtension:
+		return expiry // The leader has found that extension in the key, and no registration in progress stores less.
 	case retentionEnd.Before(expiry):
 		return retentionEnd
 	default:

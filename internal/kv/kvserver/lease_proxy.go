@@ -69,7 +69,7 @@ func (s *Store) labelHotKeys(request *wire.ReadRequest, results []*wire.ReadResu
 	}
 }
 
-// adoptProxyRegistration takes a marked key. If that is the registration of a failed proxy, a later sweep removes it.
+// adoptProxyRegistration takes a marked key. If that is the registration of a failed proxy, or of a failed client with a long extension, a later sweep removes it.
 func (r *rangeServer) adoptProxyRegistration(group uint64, key []byte, value *wire.Value) {
 	if value != nil && isLeasable(group) && bytes.HasPrefix(key, wire.SubscriberPrefix()) {
 		r.registry.AdoptRegistration(readlease.Registration{ClientID: uint64(value.GetField(wire.SubscriberFieldClientID)), Group: group, Key: string(key)})

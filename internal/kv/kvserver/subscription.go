@@ -34,7 +34,7 @@ func (r *rangeServer) addSubscriber(read *wire.ReadRequest, key readlease.Key, r
 	switch {
 	case request.IsCanceled:
 		r.registry.ForgetRegistration(read.LeaseClientId, key.Group)
-	case read.IsFromReader && r.store.leases.IsOverdue(key, request):
+	case read.IsFromReader && (extension > wire.MaxSubscriptionExtension || r.store.leases.IsOverdue(key, request)):
 		leaseDuration = 0
 	case registration.Key != "" && r.registry.RecordGrant(registration, extension):
 		leaseDuration = min(leaseDuration+wire.SubscriptionGracePeriod, wire.SubscriptionDuration) + extension
@@ -51,7 +51,7 @@ func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Chang
 		return replication.ErrNotLeader
 	}
 	now := r.store.clock.source.ReadMonotonic()
-	if max(inherited.LatestExpiry, inherited.GetExpiry(0, wire.MaxSubscriptionExtension)) <= now {
+	if max(inherited.LatestExpiry, inherited.GetExpiry(0, wire.MaxLongSubscriptionExtension)) <= now {
 		return nil
 	}
 	key := readlease.Key{Group: change.Group, Key: string(change.Key)}

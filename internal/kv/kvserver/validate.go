@@ -180,8 +180,8 @@ func validateReads(request *wire.ReadRequest) error {
 		if key := read.GetSubscribe().GetRegistrationKey(); len(key) > maxLeasedKeyLength || len(key) > 0 && !bytes.HasPrefix(key, wire.SubscriberPrefix()) {
 			return fmt.Errorf("read %d: registration_key must begin with %q and have at most %d bytes", index, wire.SubscriberPrefix(), maxLeasedKeyLength)
 		}
-		if extension := read.GetSubscribe().GetExtensionNanoseconds(); extension < 0 || extension > int64(wire.MaxSubscriptionExtension) {
-			return fmt.Errorf("read %d: extension_nanoseconds is %d, expected 0 to %d", index, extension, wire.MaxSubscriptionExtension)
+		if extension := read.GetSubscribe().GetExtensionNanoseconds(); extension < 0 || extension > int64(wire.MaxLongSubscriptionExtension) {
+			return fmt.Errorf("read %d: extension_nanoseconds is %d, expected 0 to %d", index, extension, wire.MaxLongSubscriptionExtension)
 		}
 		if read.GetKeyHashScan() != nil && len(read.Key) != wire.HashedPrefixLength {
 			return fmt.Errorf("read %d: the prefix of a key hash scan has %d bytes, expected %d", index, len(read.Key), wire.HashedPrefixLength)

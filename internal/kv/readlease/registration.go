@@ -73,7 +73,7 @@ type Inheritance struct {
 
 // GetExpiry returns the time by which the inherited subscriptions of clientID have ended, if its key has extension.
 func (i Inheritance) GetExpiry(clientID uint64, extension time.Duration) time.Duration {
-	return max(i.minExpiry+min(max(extension, 0), wire.MaxSubscriptionExtension), i.expiries[clientID])
+	return max(i.minExpiry+min(max(extension, 0), wire.MaxLongSubscriptionExtension), i.expiries[clientID])
 }
 
 // NewRegistry returns an empty registry. Its times are those of source.ReadMonotonic. getLeaderTerm must not block.
@@ -135,7 +135,7 @@ func (r *Registry) AdoptRegistration(registration Registration) {
 	now := r.lockAndObserveTerm()
 	defer r.mutex.Unlock()
 	if r.registrations[registrationID{registration.ClientID, registration.Group}] == nil {
-		r.extendRegistration(registration, now+wire.SubscriptionDuration+wire.MaxSubscriptionExtension)
+		r.extendRegistration(registration, now+wire.SubscriptionDuration+wire.MaxLongSubscriptionExtension)
 	}
 }
 
@@ -216,7 +216,7 @@ func (r *Registry) BuildHandover(term uint64, endsTerm bool) *wire.LeaderHandove
 	if endsTerm {
 		r.finalTerm = term
 	}
-	minRemaining := max(r.inherited.minExpiry-now, -wire.MaxSubscriptionExtension)
+	minRemaining := max(r.inherited.minExpiry-now, -wire.MaxLongSubscriptionExtension)
 	handover := &wire.LeaderHandover{MinRemainingNanoseconds: int64(minRemaining), RemainingNanoseconds: map[uint64]int64{}}
 	for _, expiries := range []map[uint64]time.Duration{r.inherited.expiries, r.expiries} {
 		for clientID, expiry := range expiries {

@@ -17,6 +17,11 @@ const SubscriptionRenewalInterval = 375 * time.Millisecond
 // MaxSubscriptionExtension limits what a subscriber with slow renewals or a slow expiry can add to both durations.
 const MaxSubscriptionExtension = 5 * time.Second
 
+// MaxLongSubscriptionExtension replaces that limit for a client with write access whose renewals are too slow to get a usable grant
+// otherwise. Such a grant can outlast the client's session, so its key is marked, and only its client or the leader deletes it.
+// A writer that waits for it stays within its timeout.
+const MaxLongSubscriptionExtension = 20 * time.Second
+
 // The fields of a key under SubscriberPrefix.
 const (
 	SubscriberFieldClientID = 0

@@ -1,4 +1,4 @@
-"""With DELAY_SECONDS (default 1.4) in each direction, every kind of call must return or fail. The control adds no delay."""
+"""With DELAY_SECONDS (default 1.4) in each direction, every kind of call must succeed. The control adds no delay."""
 import os
 import time
 from collections.abc import Callable
@@ -40,13 +40,15 @@ def prepare_calls(local_path: Path, remote_path: Path) -> dict[str, Callable[[],
     }
 
 
-def run_call(name: str, call: Callable[[], object]) -> None:
+def run_call(name: str, call: Callable[[], object]) -> bool:
+    """Returns whether call succeeded."""
     start_time, result = time.time(), "succeeded"
     try:
         call()
     except OSError as error:
         result = f"gave {error.strerror!r}"
     log_message(f"{name} {result} after {time.time() - start_time:.0f} s")
+    return result == "succeeded"
 
 
 def check(binary_path: str, is_control: bool) -> tuple[bool, str]:
@@ -61,7 +63,8 @@ def check(binary_path: str, is_control: bool) -> tuple[bool, str]:
             names = {pool.submit(run_call, name, call): name for name, call in calls.items()}
             waiting_names = sorted(names[future] for future in wait(names, MAX_CALL_SECONDS).not_done)
             delay_support.current_delay_seconds = 0
-        return bool(waiting_names), f"after {MAX_CALL_SECONDS:.0f} s, these calls were still waiting: {waiting_names}"
+        failed_names = sorted(name for future, name in names.items() if not future.result())
+        return bool(waiting_names or failed_names), f"failed calls: {failed_names}; still waiting after {MAX_CALL_SECONDS:.0f} s: {waiting_names}"
 
 
 enter_network_namespace()
