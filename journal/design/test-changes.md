@@ -462,3 +462,5 @@ T28 needs a kernel before 6.12, and has no marker.
 | A barrier pauses no command | `TestSnapshotFollowsRealTimeOrderDespiteClockOffsets` | 10 of 10 |
 
 The soak is unchanged, and [misses the last](snapshot-access.md#the-soak).
+
+`TestSubscriberWithOnlyLateGrantsBlocksNoWriter` and `TestWaitForAGrantFailsIfEachEndsBeforeItArrives` need grants that end before they arrive. An ordinary client now gets usable ones at their delay, so their subscriber is a read-only client. Their delays and assertions are unchanged. `long_delay_hangs_calls.py` now also requires that each call succeeds. Not reviewed.

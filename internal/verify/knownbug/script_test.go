@@ -36,8 +36,7 @@ var intermittentBugIDs = map[string]string{
 	// The calls are random, and the bug has shown in one run.
 	"conversion_charges_other_project": "U36",
 	// The load saturates a process only if the machine is slow or busy enough.
-	"open_files_stall_mount":     "U6",
-	"slow_node_keeps_leadership": "T228",
+	"open_files_stall_mount": "U6",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
@@ -69,6 +68,7 @@ var fixedBugIDs = map[string]string{
 	"fsck_waits_for_replaced_disk":                    "T216",
 	"sidecar_copy_refused":                            "T85",
 	"hot_file_reads_fail":                             "T229",
+	"slow_node_keeps_leadership":                      "T228",
 	"long_delay_hangs_calls":                          "K34",
 	"delay_fails_first_write":                         "K34",
 	"full_nodes_hand_over_nothing":                    "T64",
