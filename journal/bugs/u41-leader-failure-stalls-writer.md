@@ -8,6 +8,8 @@
 
 **Not measured again:** [a write with 2,000 subscribers](../design/mount-upkeep.md) that took 33 s before the proxies, and sessions that expired without a fault under [hot reads](t229-hot-file-reads-fail.md), 13 in one run and 140 in another. Their clients may have lacked processor time. Neither has a test.
 
-**No fix has been tried.** Candidate: keep the leader of a range from acting as a proxy for its files, or shorten a proxy's subscription by the margin.
+**One attempt has failed, and was not kept.** A proxy refused subscribers with a margin while its own node led their range, and ended its own margin. The append still took 2.05 to 2.09 s in six runs, against 1.85 to 1.90 s without a margin. The keys showed a second cause. A subscriber with a margin registers at once, and keeps that key when it moves to a proxy. The next leader must wait for each such key and its margin, because a proxied subscriber does not answer it.
+
+**Left to try.** With that change, let a proxy tell a new leader which clients it serves. Deleting the keys would also do, but a subscriber whose proxy fails would then have no margin until it has registered again. That risks a stale mapping to save 0.1 s.
 
 **Expected failure.** `TestFailedLeaderOfMappedFileCausesNoLongStall`.
