@@ -2,7 +2,7 @@ package fs
 
 // A project is a tree whose usage is counted apart. Its ID is the inode of its root directory.
 //
-// Invariant: the inode of an entry has the project of its directory, unless it is the root of a project, has
+// Invariant: the inode of an entry has the project of its directory, unless mayInheritFrom is false, it has
 // names in several (project_names.go), or the directory is being converted. A directory that is being converted has a
 // conversion ID and a schema.ConversionKey, and gets both in the transaction that changes its project.
 
@@ -37,7 +37,7 @@ func (a *attempt) setProject(access accessRecord, project uint64) {
 	a.addMutations(kvclient.Update(inode, schema.AccessKey(), changes...), kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldProject, int64(project))))
 }
 
-// inheritProject gives the inode of access the project of directory, unless it is the root of a project.
+// inheritProject gives the inode of access the project of directory, unless mayInheritFrom is false.
 func (a *attempt) inheritProject(access, directory accessRecord) {
 	if access.needsProjectOf(directory) {
 		a.setProject(access, directory.project)
@@ -45,7 +45,13 @@ func (a *attempt) inheritProject(access, directory accessRecord) {
 }
 
 func (r accessRecord) needsProjectOf(directory accessRecord) bool {
-	return r.project != directory.project && !r.isProjectRoot()
+	return r.project != directory.project && r.mayInheritFrom(directory)
+}
+
+// mayInheritFrom is false for the root of a project, and if the project of directory would make r one. directory
+// has then been moved out of r's project, and the conversion that has yet to reach it will continue with r.
+func (r accessRecord) mayInheritFrom(directory accessRecord) bool {
+	return !r.isProjectRoot() && directory.project != r.inode
 }
 
 // isConverting reports whether a directory is entering or leaving one of projects.

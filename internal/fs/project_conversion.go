@@ -78,7 +78,7 @@ func (a *attempt) convertEntry(directory accessRecord, listed Entry) error {
 	inode, entryKey := listed.Inode, makeEntryKey(directory.inode, listed.Name)
 	entry, value := decodeEntry(listed.Name, a.values[entryKey].value), a.values[makeAccessKey(inode)].value
 	access := decodeAccess(inode, value)
-	if value == nil || entry.Inode != inode || access.isProjectRoot() ||
+	if value == nil || entry.Inode != inode || !access.mayInheritFrom(directory) ||
 		decodeFileNames(access, a.values[makeNameCountsKey(inode)].value).getProject(entry.nameGroupID) == directory.project {
 		return nil
 	}

@@ -207,6 +207,9 @@ func (t *ProjectTable) DeleteQuota(ctx context.Context, directory uint64) error 
 		if directory != RootInode {
 			parent, err = a.getAccess(access.parent)
 		}
+		if parent.project == directory {
+			parent.project = 0 // See mayInheritFrom.
+		}
 		a.addMutations(kvclient.Delete(wire.QuotaGroup, schema.QuotaKey(directory)))
 		a.setProject(access, parent.project)
 		return err

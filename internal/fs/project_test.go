@@ -334,3 +334,35 @@ func TestDeletionOfAQuotaInsideAnotherProjectWaitsForItsConversion(t *testing.T)
 		require.Equal(t, makeUsage(10, 4), cluster.readProjectUsage(outer))
 	})
 }
+
+// A directory that has left a project keeps that project until its conversion, and the project's root can move into it meanwhile.
+func TestDirectoryDoesNotInheritItsOwnFormerProject(t *testing.T) {
+	for _, deletesFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("deletes first ", deletesFirst), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				const depth = 30
+				client, table := cluster.openClient(), fs.NewProjectTable(cluster.kv)
+				project := client.makeDirectory("/project")
+				for level := 1; level <= depth; level++ {
+					client.makeDirectory("/project" + strings.Repeat("/d", level))
+				}
+				cluster.setQuota("/project", 0, 0)
+				cluster.WaitUntil("a rename during a conversion leaves the project", func() bool {
+					require.NoError(t, table.RestartConversion(t.Context(), project))
+					return client.tryRename("/project/d", "/d", 0) == nil
+				})
+				if deletesFirst {
+					require.NoError(t, table.DeleteQuota(t.Context(), project))
+				}
+				client.renamePath("/project", strings.Repeat("/d", depth)+"/project")
+				if !deletesFirst {
+					require.NoError(t, table.DeleteQuota(t.Context(), project))
+				}
+				require.Empty(t, cluster.listProblems())
+				cluster.waitForConversions()
+				require.Empty(t, cluster.listProblems())
+				require.Zero(t, cluster.readProjectUsage(project))
+			})
+		})
+	}
+}

@@ -88,7 +88,8 @@ func (c *checker) checkAccount(group groupSummary, record *inodeRecord) {
 // checkEntryProject requires c.inodeMutex.
 func (c *checker) checkEntryProject(directory, target *inodeRecord) {
 	target.hasNameInProject = target.hasNameInProject || directory.isConverting || target.project == directory.project
-	mayDiffer := directory.isConverting || target.spansProjects() || target.project == target.number
+	// A directory that has the project of its own entry has been moved out of it, and awaits the conversion of an ancestor.
+	mayDiffer := directory.isConverting || target.spansProjects() || target.project == target.number || directory.project == target.number
 	if target.project != directory.project && !mayDiffer {
 		c.reportProblem(KindWrongProject, target.number, "it has project %#x, but its directory has project %#x", target.project, directory.project)
 		c.accounting.unconvertedDirectories[directory.number] = true
