@@ -15,6 +15,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/quota"
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -296,6 +297,7 @@ func TestNewCoordinatorEnforcesQuotasWhileARangeIsUnavailable(t *testing.T) {
 		require.NoError(t, writeAt(t, unavailable, make([]byte, 2000), 0))
 		time.Sleep(enforcementTimeout)
 		crashedIndexes := cluster.CrashMajorityOf(unavailable.GetInode())
+		time.Sleep(enforcementTimeout) // The last replica of that range stops reporting as its leader.
 		cluster.TransferLeadership(wire.QuotaGroup, (cluster.WaitForLeader(wire.QuotaGroup)+1)%crashedIndexes[0])
 
 		require.NoError(t, writeAt(t, available, make([]byte, 1000), 0))
@@ -303,6 +305,16 @@ func TestNewCoordinatorEnforcesQuotasWhileARangeIsUnavailable(t *testing.T) {
 		assertErrno(t, syscall.EDQUOT, writeAt(t, available, []byte("a"), 1000))
 		require.NoError(t, getError(client.SetAttributes(t.Context(), superuser, available.GetInode(), fs.AttributeChanges{Size: new(int64(0))})))
 		time.Sleep(enforcementTimeout)
-		require.NoError(t, writeAt(t, available, []byte("a"), 0))
+		require.NoError(t, writeAt(t, available, make([]byte, 1000), 0))
+
+		// An earlier release has stored only the usage of each project.
+		time.Sleep(enforcementTimeout)
+		var deletions []*wire.Operation
+		for _, key := range cluster.listKeys(schema.UsageGroup) {
+			deletions = append(deletions, kvclient.Delete(schema.UsageGroup, []byte(key)))
+		}
+		require.NoError(t, cluster.kv.CommitByGroup(t.Context(), deletions))
+		time.Sleep(enforcementTimeout)
+		assertErrno(t, syscall.EDQUOT, writeAt(t, available, []byte("a"), 1000))
 	})
 }

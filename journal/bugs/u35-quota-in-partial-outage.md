@@ -6,7 +6,7 @@ Found by an independent test, which killed two of five nodes, one of them the le
 
 **Cause.** The last report of each range was only in the coordinator's memory, and a new one published no usage until it had them all.
 
-**Fix.** The coordinator stores the usage of the projects in each range, and uses that for a range without a report. Splits and merges move counters between ranges, so a stored report is replaced only by reports that cover all of it.
+**Fix.** The coordinator stores the usage of the projects in each range, and uses that for a range without a report. Splits and merges move counters between ranges, so a stored report is replaced only by reports that cover all of it. After an upgrade there is none, and the stored usage stays until every range has reported once.
 
 **Rejected.** The sum of the available ranges is no lower bound: after a split, one half has the counters of the other, which can then be negative. The stored total plus the changes since the election would lose the writes during that election.
 

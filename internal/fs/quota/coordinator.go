@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -132,7 +133,12 @@ func (t *term) updateUsage(ctx context.Context, quotas []fs.StoredQuota) ([]*wir
 	if err != nil {
 		return nil, err
 	}
-	reports := completeReports(t.collector.listReports(), decodeReports(reportValues))
+	collected, allowanceSample := t.collector.listReports(), t.recordReservations(allowances)
+	// After an upgrade, no stored report can complete the collected ones, so the usage in quotas stays.
+	if _, _, hasGap := collected.findGap(); hasGap && len(reportValues) == 0 && slices.ContainsFunc(quotas, func(quota fs.StoredQuota) bool { return quota.InodeCount > 0 }) {
+		return buildAllowanceChanges(allowances, quotas, allowanceSample), nil
+	}
+	reports := completeReports(collected, decodeReports(reportValues))
 	usages, _ := reports.sumCounters().SumProjects()
 	operations, summary := buildReportChanges(reportValues, reports), &wire.UsageSummary{}
 	for _, quota := range quotas {
@@ -149,7 +155,7 @@ func (t *term) updateUsage(ctx context.Context, quotas []fs.StoredQuota) ([]*wir
 		summary.ByteCount, summary.InodeCount = total.ByteCount, total.InodeCount
 		t.summary.Store(summary)
 	}
-	return append(operations, buildAllowanceChanges(allowances, quotas, t.recordReservations(allowances))...), nil
+	return append(operations, buildAllowanceChanges(allowances, quotas, allowanceSample)...), nil
 }
 
 // buildStateChange returns the operation that makes the value of schema.QuotaStateKey describe quotas, or nil if stored does.
