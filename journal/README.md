@@ -461,6 +461,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u34-link-leaves-project](bugs/u34-link-leaves-project.md) | U34: `link` moves a file out of its project |  |
 | [u35-quota-in-partial-outage](bugs/u35-quota-in-partial-outage.md) | U35: no quota was updated while a metadata range was unavailable |  |
 | [u36-conversion-charges-other-project](bugs/u36-conversion-charges-other-project.md) | U36: renames during a conversion may charge another project |  |
+| [t433-directory-inherits-own-project](bugs/t433-directory-inherits-own-project.md) | T433: a directory inherited its own former project |  |
 | [u37-reservation-queue](bugs/u37-reservation-queue.md) | U37: a reservation queue that advances times out |  |
 | [u38-listings-exhaust-holds](bugs/u38-listings-exhaust-holds.md) | U38: open listings exhaust the holds of a range |  |
 | [u39-transactions-exhaust-memory](bugs/u39-transactions-exhaust-memory.md) | U39: open transactions take the memory of a mount without a limit |  |
