@@ -91,3 +91,16 @@ func waitUntilExited(t *testing.T, processID int) {
 		return len(statuses) == 0 || len(statuses) == 1 && strings.Contains(statuses[0], ") Z ")
 	})
 }
+
+// K15
+func TestForcedUnmountLeavesNoUsablePageOrSize(t *testing.T) {
+	mapper, remote := startMapperProcess(t), startRemoteFile(t)
+	guardID := remote.mount.GetGuardProcessID()
+	t.Run("while a file is open", func(t *testing.T) {
+		file := cacheFile(t, mapper, remote.path)
+		require.NoError(t, mount.Detach(strings.TrimSuffix(remote.path, "/file")))
+		remote.mount.Wait()
+		file.requireDisabled(t)
+	})
+	waitUntilExited(t, guardID)
+}

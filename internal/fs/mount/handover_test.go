@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -37,10 +39,17 @@ func mapZeros(t *testing.T, path string) childMapping {
 // stopDuringCommit makes a mount process stop itself in the first commit of a writeback, whose reply it still owes.
 func stopDuringCommit(cluster *testcluster.Cluster, started *mount.Mount) {
 	var hasStopped atomic.Bool
+	// The other messages wait meanwhile.
+	stop := sync.OnceFunc(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		_ = unix.Tgkill(os.Getpid(), unix.Gettid(), unix.SIGSTOP)
+		hasStopped.Store(true)
+	})
 	cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, _ rpc.Method) bool {
 		mayBeCommit := strings.HasPrefix(source, "client") && !hasStopped.Load() && started.CountPageCopies() > 0
-		if mayBeCommit && isFunctionRunning("runCommit") && !hasStopped.Swap(true) {
-			_ = unix.Kill(os.Getpid(), unix.SIGSTOP)
+		if mayBeCommit && isFunctionRunning("runCommit") {
+			stop()
 		}
 		return false
 	}})

@@ -115,7 +115,7 @@ func startMount(
 func startServing(server *server, handler fuse.RawFileSystem, onGuardStart func(processID int)) (*Mount, error) {
 	connection, mount := server.connection, &Mount{server: server, done: make(chan struct{})}
 	err := server.startCaches()
-	handler = server.addSyncBarrier(handler)
+	handler, barrierError := server.addSyncBarrier(handler)
 	guard, guardError := server.startGuard(onGuardStart)
 	mount.guard = guard
 	go func() {
@@ -126,7 +126,7 @@ func startServing(server *server, handler fuse.RawFileSystem, onGuardStart func(
 			guard.Stop()
 		}
 	}()
-	if err = errors.Join(err, guardError); err == nil {
+	if err = errors.Join(err, barrierError, guardError); err == nil {
 		err = server.gate.Start(connection, server.sizeCaches)
 	}
 	if err == nil && server.syncBarrier != nil {

@@ -11,15 +11,18 @@ import (
 )
 
 // addSyncBarrier sets s.syncBarrier if the mount can have stores, and returns the handler that replaces next.
-func (s *server) addSyncBarrier(next fuse.RawFileSystem) fuse.RawFileSystem {
+func (s *server) addSyncBarrier(next fuse.RawFileSystem) (_ fuse.RawFileSystem, err error) {
 	if s.mappings == nil || s.connection.IsReadOnly() {
-		return next
+		return next, nil
 	}
-	s.syncBarrier = syncbarrier.New(syncbarrier.Config{
+	s.syncBarrier, err = syncbarrier.New(syncbarrier.Config{
 		Connection: s.connection, Stores: s.mappings, Logger: s.logger,
 		NewContext:  func() (context.Context, context.CancelFunc) { return s.withRequestTimeout(s.ctx, smallRequestLength) },
 		WrapOwnCall: func(function func() error) func() error { return s.wrapOwnCall(&ownCall{}, function) },
 	})
+	if err != nil {
+		return next, err
+	}
 	s.background.Go(func() { s.syncBarrier.RunDeactivation(s.ctx) })
-	return s.syncBarrier.WrapHandler(next)
+	return s.syncBarrier.WrapHandler(next), nil
 }

@@ -71,3 +71,46 @@ func TestSyncBarrierLetsUnmountedFilesystemEnd(t *testing.T) {
 	require.NoError(t, unix.Unmount(filepath.Dir(file.path), unix.MNT_DETACH))
 	file.mount.Wait()
 }
+
+func TestSyncfsFailsIfItsMountIsKilled(t *testing.T) {
+	requireWritableMappings(t)
+	server, mountPoint := startMountProcess(t, stopDuringCommit)
+	if server == nil {
+		return
+	}
+	mapper := startMapperProcess(t)
+	writeFile(t, mountPoint+"/file", []byte{0})
+	waiting, later := openFile(t, mountPoint, unix.O_RDONLY), openFile(t, mountPoint, unix.O_RDONLY)
+	mapper.mapForWriting(t, mountPoint+"/file", 1).storeByte(t, 0, 1)
+	results := make(chan error, 1)
+	go func() { results <- unix.Syncfs(waiting) }()
+	waitUntilStopped(t, server)
+	require.NoError(t, server.Process.Kill())
+	require.ErrorIs(t, <-results, unix.EIO)
+	require.ErrorIs(t, unix.Syncfs(later), unix.EIO)
+}
+
+// T410
+func TestSyncfsCommitsStoresBesideReadOnlyMountPoint(t *testing.T) {
+	requireWritableMappings(t)
+	mapper, file, bindPoint := startMapperProcess(t), startRemoteFile(t), t.TempDir()
+	file.write(t, []byte{0}, 0)
+	require.NoError(t, unix.Mount(filepath.Dir(file.path), bindPoint, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(bindPoint, unix.MNT_DETACH)) })
+	require.NoError(t, unix.Mount("", filepath.Dir(file.path), "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY, ""))
+	mapper.mapForWriting(t, bindPoint+"/file", 1).storeByte(t, 0, 1)
+	require.NoError(t, unix.Syncfs(openFile(t, bindPoint, unix.O_RDONLY)))
+	require.EqualValues(t, 1, file.readCommittedByte(t, 0))
+}
+
+// T411
+func TestSyncBarrierCausesNoInotifyEvent(t *testing.T) {
+	file, mapping, directory := startMappedFile(t, 1)
+	watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(watcher)
+	require.NoError(t, getError(unix.InotifyAddWatch(watcher, filepath.Dir(file.path), unix.IN_CLOSE_WRITE)))
+	mapping.storeByte(t, 0, 1)
+	require.NoError(t, unix.Syncfs(directory))
+	require.ErrorIs(t, getError(unix.Read(watcher, make([]byte, mebibyte))), unix.EAGAIN)
+}

@@ -102,7 +102,8 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		} else if err == nil {
 			err = s.commitWrite(input, handle, write, endOffset)
 		}
-		if write.End(err); err != nil {
+		populateBuffers := func(dataLength int64) func() { return s.connection.PopulateBuffers(input.NodeId, dataLength) }
+		if write.End(err, populateBuffers); err != nil {
 			cache.RecordFailedWrite()
 		}
 		return s.settleAfterRefusal(handle.node, err)

@@ -27,8 +27,14 @@ type bufferPool struct {
 	// usedCount is the number of buffers that have been acquired and not released.
 	usedCount atomic.Int32
 
+	// populatedLength is 0 unless populatorCount calls of Connection.PopulateBuffers are in effect.
+	populatedLength atomic.Int64
+
 	mutex       sync.Mutex
 	idleBuffers []*messageBuffer
+	// buffers is the set of all buffers.
+	buffers        map[*messageBuffer]struct{}
+	populatorCount int
 }
 
 // messageBuffer holds a request and then its reply, of which at most one is large.
@@ -37,6 +43,11 @@ type messageBuffer struct {
 	memory []byte
 	// residentBytes is the buffer's part of pool.residentBytes, and follows its first minResidentBytes.
 	residentBytes int64
+	// isPopulated reports that it can have more pages than that.
+	isReading, isPopulated atomic.Bool
+	// mappingMutex guards isUnmapped.
+	mappingMutex sync.Mutex
+	isUnmapped   bool
 }
 
 func (p *bufferPool) acquireBuffer() (*messageBuffer, error) {
@@ -49,9 +60,19 @@ func (p *bufferPool) acquireBuffer() (*messageBuffer, error) {
 		// A header would otherwise take 2 MiB. The call fails only if the kernel has no huge pages.
 		_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE)
 		buffer = &messageBuffer{pool: p, memory: memory}
+		p.addBuffer(buffer)
 	}
 	p.usedCount.Add(1)
 	return buffer, nil
+}
+
+func (p *bufferPool) addBuffer(buffer *messageBuffer) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.buffers == nil {
+		p.buffers = map[*messageBuffer]struct{}{}
+	}
+	p.buffers[buffer] = struct{}{}
 }
 
 // takeIdleBuffer returns nil if there is none.
@@ -71,6 +92,9 @@ func (p *bufferPool) addIdleBuffer(buffer *messageBuffer) bool {
 	if len(p.idleBuffers) == maxIdleBufferCount {
 		return false
 	}
+	if p.populatorCount == 0 || len(p.idleBuffers) >= maxReaderCount {
+		buffer.depopulate()
+	}
 	p.idleBuffers = append(p.idleBuffers, buffer)
 	return true
 }
@@ -89,8 +113,10 @@ func (b *messageBuffer) release(usedLength int) {
 		if p.residentBytes.Add(growth) <= maxResidentBytes+int64(p.bufferLength) {
 			b.residentBytes += growth
 		} else {
-			p.residentBytes.Add(-growth)
-			DiscardPages(b.memory[minResidentBytes+b.residentBytes:])
+			// addIdleBuffer frees the pages of a populated buffer.
+			if p.residentBytes.Add(-growth); !b.isPopulated.Load() {
+				DiscardPages(b.memory[minResidentBytes+b.residentBytes:])
+			}
 		}
 	}
 	p.usedCount.Add(-1)
@@ -101,6 +127,12 @@ func (b *messageBuffer) release(usedLength int) {
 
 // unmap counts the pages until they are unmapped, for which hundreds of workers may be waiting.
 func (b *messageBuffer) unmap() {
+	b.pool.mutex.Lock()
+	delete(b.pool.buffers, b)
+	b.pool.mutex.Unlock()
+	b.mappingMutex.Lock()
+	defer b.mappingMutex.Unlock()
+	b.isUnmapped = true
 	_ = unix.Munmap(b.memory) // Only a wrong address fails.
 	b.pool.residentBytes.Add(-b.residentBytes)
 }

@@ -2,6 +2,7 @@ package fusedev
 
 import (
 	"errors"
+	"slices"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -52,16 +53,28 @@ func (d Device) writeHeader(header fuse.OutHeader) error {
 	return err
 }
 
-// refuseAllRequests returns when the connection has ended. maxRequestLength is at least that of its Options.
-func (d Device) refuseAllRequests(maxRequestLength int) {
+// refuseAllRequests fails the requests that no finisher takes, and returns when the connection has ended. maxRequestLength is at least that of its Options.
+func (d Device) refuseAllRequests(maxRequestLength int, finishers []CallFinisher) {
 	buffer := make([]byte, maxRequestLength+messageOverhead)
 	for {
-		if _, err := unix.Read(d.descriptor, buffer); err == nil {
-			d.refuseRequest(getHeader(buffer))
-		} else if hasConnectionEnded(err) {
+		length, err := unix.Read(d.descriptor, buffer)
+		if err != nil && hasConnectionEnded(err) {
 			return
 		}
+		if err == nil && !slices.ContainsFunc(finishers, func(f CallFinisher) bool { return f.TakeRequest(d, getHeader(buffer), buffer[:length]) }) {
+			d.refuseRequest(getHeader(buffer))
+		}
 	}
+}
+
+// StartRequest passes a copy of request, which has a short reply, to protocol in the background, and sends that reply.
+func (d Device) StartRequest(protocol *fuse.ProtocolServer, request []byte) {
+	request = slices.Clone(request)
+	go func() {
+		reply := make([]byte, getReadLength(request)+messageOverhead)
+		length, _ := protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+		_, _ = unix.Write(d.descriptor, reply[:length]) // It fails only if the request no longer exists.
+	}()
 }
 
 // hasConnectionEnded takes the error of a read of a device.

@@ -13,8 +13,10 @@ import (
 	"os/signal"
 	"runtime"
 	"strconv"
+	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -41,6 +43,18 @@ type GuardTasks struct {
 	WatchMount func(devices []Device, sharedFiles []*os.File)
 	// DisableCaches runs when the mount has ended. Every request fails meanwhile.
 	DisableCaches func(devices []Device, sharedFiles []*os.File)
+	// ListFinishers is called when the mount has ended, if the kernel can resend requests.
+	ListFinishers func(sharedFiles []*os.File) []CallFinisher
+	// ProtectCaches runs after the abort if the first connection has ended before DisableCaches. Guard.Stop does not wait for it.
+	ProtectCaches func(sharedFiles []*os.File)
+}
+
+// CallFinisher gives some of the calls that a dead mount leaves on its first connection a better result than a failed request would.
+type CallFinisher interface {
+	// TakeRequest reports false if request, which has header, must fail. Otherwise it has answered it, or left it for a resend.
+	TakeRequest(device Device, header *fuse.InHeader, request []byte) bool
+	// FinishCalls returns once the connection may be aborted. It can suspend the resends, which repeat each unanswered request.
+	FinishCalls(suspendResends func() (resume func()))
 }
 
 // guardState is the state of the guard process.
@@ -48,6 +62,8 @@ type guardState struct {
 	abortFiles, sharedFiles []*os.File
 	devices                 []Device
 	maxRequestLength        int
+	// resendLock is shared while the resends on the first connection are suspended.
+	resendLock sync.RWMutex
 }
 
 // RunGuardIfRequested returns at once, unless StartGuard has started this process. It then runs tasks, and never returns.
@@ -66,14 +82,17 @@ func RunGuardIfRequested(tasks GuardTasks) {
 	requestDeathSignal(unix.SIGCONT)
 	// The writers of other mounts wait only briefly for the guard. Its process group has just its own threads.
 	_ = unix.Setpriority(unix.PRIO_PGRP, 0, guardNiceValue) // It needs CAP_SYS_NICE, and affects only the delay on a busy machine.
-	g.startTask(tasks.WatchMount)
+	go g.runTask(tasks.WatchMount)
 	_, _ = os.Stdout.Write([]byte{0})
 	go func() {
 		_, _ = io.CopyN(io.Discard, os.Stdin, 1)
 		ended <- unix.SIGUSR1
 	}()
 	<-ended
-	g.endConnections(tasks)
+	if isDisabled := g.endConnections(tasks); !isDisabled && tasks.ProtectCaches != nil {
+		_, _ = os.Stdout.Write([]byte{0})
+		tasks.ProtectCaches(g.sharedFiles)
+	}
 	runtime.KeepAlive(g)
 	unix.Exit(0)
 }
@@ -106,45 +125,65 @@ func inheritFiles(arguments []string) *guardState {
 	return g
 }
 
-// startTask returns a channel that is closed when task has returned.
-func (g *guardState) startTask(task func([]Device, []*os.File)) <-chan struct{} {
-	returned := make(chan struct{})
-	go func() {
-		defer close(returned)
-		if task != nil {
-			task(g.devices, g.sharedFiles)
-		}
-	}()
-	return returned
+func (g *guardState) runTask(task func([]Device, []*os.File)) {
+	if task != nil {
+		task(g.devices, g.sharedFiles)
+	}
 }
 
 // endConnections aborts the connections, and disables their caches. An invalidation needs the end of the requests that the mount has
 // left unanswered. Before Linux 6.9, only the abort achieves that. But the newest kernels refuse every notification after the abort.
-func (g *guardState) endConnections(tasks GuardTasks) {
+// It reports false if the first connection has refused them.
+func (g *guardState) endConnections(tasks GuardTasks) (isDisabled bool) {
 	defer g.abortConnections()
+	var finishers []CallFinisher
 	if !g.resendRequests() {
 		g.abortConnections()
+	} else if tasks.ListFinishers != nil {
+		finishers = tasks.ListFinishers(g.sharedFiles)
 	}
-	for _, device := range g.devices {
-		for range refuserCount {
-			go device.refuseAllRequests(g.maxRequestLength)
+	for range refuserCount {
+		go g.devices[0].refuseAllRequests(g.maxRequestLength, finishers)
+		for _, device := range g.devices[1:] {
+			go device.refuseAllRequests(g.maxRequestLength, nil)
 		}
 	}
-	for disabled, timeout := g.startTask(tasks.DisableCaches), time.After(DisableCachesTimeout); ; {
+	var running sync.WaitGroup
+	running.Go(func() { g.runTask(tasks.DisableCaches) })
+	for _, finisher := range finishers {
+		running.Go(func() { finisher.FinishCalls(g.suspendResends) })
+	}
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		running.Wait()
+	}()
+	for timeout := time.After(DisableCachesTimeout); ; {
 		select {
-		case <-disabled:
-			return
+		case <-finished:
 		case <-timeout:
-			return
 		case <-time.After(resendInterval):
 			g.resendRequests()
+			continue
 		}
+		return g.devices[0].AcceptsNotifications()
 	}
+}
+
+// suspendResends first lets the threads of a killed mount leave their reads.
+func (g *guardState) suspendResends() (resume func()) {
+	time.Sleep(2 * resendInterval)
+	g.resendLock.RLock()
+	return g.resendLock.RUnlock
 }
 
 // resendRequests reports whether any connection could.
 func (g *guardState) resendRequests() (isResent bool) {
-	for _, device := range g.devices {
+	if g.resendLock.TryLock() {
+		isResent = g.devices[0].resendRequests()
+		g.resendLock.Unlock()
+	}
+	for _, device := range g.devices[1:] {
 		isResent = device.resendRequests() || isResent
 	}
 	return isResent

@@ -32,7 +32,9 @@ type Guard struct {
 	sharedFiles []*os.File
 	onStart     func(processID int)
 	processID   atomic.Int64
-	running     sync.WaitGroup
+	// ended is closed when no process is left, or the last one has begun GuardTasks.ProtectCaches.
+	ended   chan struct{}
+	endOnce sync.Once
 
 	// mutex guards the other fields.
 	mutex sync.Mutex
@@ -44,8 +46,9 @@ type Guard struct {
 // StartGuard starts the guard of connections. The guard keeps sharedFiles open until it has aborted them all.
 // onStart, which may be nil, gets the ID of each of its processes. The program must begin with RunGuardIfRequested.
 func StartGuard(connections []*Connection, sharedFiles []*os.File, onStart func(processID int)) (*Guard, error) {
-	g, started := &Guard{connections: connections, onStart: onStart}, make(chan error)
-	g.running.Go(func() {
+	g, started := &Guard{connections: connections, onStart: onStart, ended: make(chan struct{})}, make(chan error)
+	go func() {
+		defer g.reportEnd()
 		// The guard gets its signal when the thread that has started it ends.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
@@ -58,7 +61,7 @@ func StartGuard(connections []*Connection, sharedFiles []*os.File, onStart func(
 		if started <- err; err == nil {
 			g.superviseProcess(command)
 		}
-	})
+	}()
 	if err := <-started; err != nil {
 		return nil, fmt.Errorf("start %s: %w", guardName, err)
 	}
@@ -68,15 +71,17 @@ func StartGuard(connections []*Connection, sharedFiles []*os.File, onStart func(
 // GetProcessID returns the ID of the last guard process.
 func (g *Guard) GetProcessID() int { return int(g.processID.Load()) }
 
-// Stop makes the guard abort its connections, and waits for its end.
+// Stop makes the guard abort its connections, and waits for its end or for GuardTasks.ProtectCaches.
 func (g *Guard) Stop() {
 	g.mutex.Lock()
 	g.isStopped = true
 	// Closing the pipe would not do, because an isolated thread can have a copy of it.
 	_, _ = g.input.Write([]byte{0})
 	g.mutex.Unlock()
-	g.running.Wait()
+	<-g.ended
 }
+
+func (g *Guard) reportEnd() { g.endOnce.Do(func() { close(g.ended) }) }
 
 func (g *Guard) copyFiles(files []*os.File) error {
 	for _, file := range files {
@@ -153,6 +158,11 @@ func (g *Guard) startProcess() (*exec.Cmd, error) {
 	if _, err := output.Read(make([]byte, 1)); err != nil {
 		return nil, errors.Join(err, command.Wait())
 	}
+	go func() {
+		if _, err := output.Read(make([]byte, 1)); err == nil {
+			g.reportEnd()
+		}
+	}()
 	if g.processID.Store(int64(command.Process.Pid)); g.onStart != nil {
 		g.onStart(command.Process.Pid)
 	}

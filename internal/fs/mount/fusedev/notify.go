@@ -17,6 +17,16 @@ func (c *Connection) InvalidateAttributes(nodeID uint64) bool {
 // InvalidatePages is InvalidateAttributes, and also writes back and drops the pages of length bytes from
 // offset. A length of 0 has no end. It waits for the page reads and writes in progress.
 func (d Device) InvalidatePages(nodeID uint64, offset, length int64) bool {
+	return d.sendInvalidation(nodeID, offset, length) == nil
+}
+
+// AcceptsNotifications reports false after the end of the connection, on the newest kernels.
+func (d Device) AcceptsNotifications() bool {
+	const absentNodeID = 0
+	return errors.Is(d.sendInvalidation(absentNodeID, -1, 0), unix.ENOENT)
+}
+
+func (d Device) sendInvalidation(nodeID uint64, offset, length int64) error {
 	var message struct {
 		header       fuse.OutHeader
 		invalidation fuse.NotifyInvalInodeOut
@@ -25,7 +35,7 @@ func (d Device) InvalidatePages(nodeID uint64, offset, length int64) bool {
 	message.header = fuse.OutHeader{Length: uint32(messageLength), Status: -fuse.NOTIFY_INVAL_INODE}
 	message.invalidation = fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}
 	_, err := unix.Write(d.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength))
-	return err == nil
+	return err
 }
 
 // InvalidateEntry drops the kernel's entry for name in parentID. It waits for the lock of that directory.

@@ -31,7 +31,7 @@ func (c *Connection) OpenRoot(flags int) (int, error) {
 	return c.openRootOfNewMount(flags)
 }
 
-// OpenPrivateRoot is OpenRoot with O_RDONLY, through a copy of the mount that is in no namespace and so keeps no mount point busy.
+// OpenPrivateRoot is OpenRoot with O_RDONLY, through a writable copy of the mount that is in no namespace and so keeps no mount point busy.
 func (c *Connection) OpenPrivateRoot() (int, error) {
 	const flags = unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC
 	root, err := c.OpenRoot(unix.O_PATH)
@@ -45,6 +45,10 @@ func (c *Connection) OpenPrivateRoot() (int, error) {
 		return c.openRootOfNewMount(flags)
 	}
 	defer unix.Close(copied)
+	// The mount point can have been made read-only, while a bind mount is writable.
+	if unix.MountSetattr(copied, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}) != nil {
+		return c.openRootOfNewMount(flags)
+	}
 	return unix.Open(GetDescriptorPath(copied), flags, 0)
 }
 

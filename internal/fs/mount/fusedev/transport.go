@@ -181,8 +181,9 @@ func (t *transport) runWorker() {
 			return
 		}
 		slot := t.connection.handover.acquireSlot()
+		buffer.beginRead()
 		length, err := reader.readRequest(t, buffer.memory, slot)
-		if err == nil {
+		if buffer.endRead(); err == nil {
 			if !t.serveRequest(t.buffers.shrinkBuffer(buffer, length), length, slot) {
 				return
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,11 @@ func (t *Table) Close() {
 
 // GetFiles returns the argument of RunWatchdog and DisableCaches.
 func (t *Table) GetFiles() []*os.File { return []*os.File{t.file, t.heartbeatTimer} }
+
+// HasMainInodes reports whether a program can use the caches of a main inode.
+func (t *Table) HasMainInodes() bool {
+	return slices.ContainsFunc(readRecords(t.file), func(listed record) bool { return listed.role != MappingInode })
+}
 
 // RunHeartbeat keeps the deadlines current until ctx ends, and the guard idle while the mount drops its expired pages in time.
 // In an overloaded process, this goroutine can run while those of the expiries wait behind thousands of others.

@@ -76,9 +76,9 @@ func (g *Gate) serveEvent(descriptor int, threadID uint32) {
 		}
 		// A response otherwise fails only if the caller has been killed. See StopAdmissions for an error at the end of the mount.
 		if err == nil {
-			_ = g.sendResponse(descriptor, unix.FAN_ALLOW)
-		} else if g.ctx.Err() == nil && errors.Is(g.sendResponse(descriptor, denialWithEIO), unix.EINVAL) {
-			_ = g.sendResponse(descriptor, unix.FAN_DENY)
+			_ = sendResponse(int(g.group.Fd()), descriptor, unix.FAN_ALLOW)
+		} else if g.ctx.Err() == nil && errors.Is(sendResponse(int(g.group.Fd()), descriptor, denialWithEIO), unix.EINVAL) {
+			_ = sendResponse(int(g.group.Fd()), descriptor, unix.FAN_DENY)
 		}
 	})
 }
@@ -96,9 +96,9 @@ func (g *Gate) admitRead(descriptor int, threadID uint32) error {
 	return g.policy.AdmitRead(Event{NodeID: nodeID, ThreadID: threadID})
 }
 
-func (g *Gate) sendResponse(descriptor int, decision uint32) error {
+func sendResponse(group, descriptor int, decision uint32) error {
 	response := unix.FanotifyResponse{Fd: int32(descriptor), Response: decision}
-	_, err := unix.Write(int(g.group.Fd()), unsafe.Slice((*byte)(unsafe.Pointer(&response)), unsafe.Sizeof(response)))
+	_, err := unix.Write(group, unsafe.Slice((*byte)(unsafe.Pointer(&response)), unsafe.Sizeof(response)))
 	return err
 }
 

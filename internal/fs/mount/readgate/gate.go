@@ -60,6 +60,8 @@ type Gate struct {
 	markLock sync.RWMutex
 	// mayBeOpen is false only if no kernel mount has a mark.
 	mayBeOpen atomic.Bool
+	// staysClosed is set by CloseForever.
+	staysClosed atomic.Bool
 }
 
 // New returns a gate that stops no call until Start. The caller must call Stop.
@@ -184,12 +186,20 @@ func (g *Gate) StopAdmissions() {
 	}
 }
 
+// CloseForever follows the end of the connection if its caches remain. The guard must then run DenyReads.
+func (g *Gate) CloseForever() {
+	g.staysClosed.Store(true)
+	g.Close()
+}
+
 // Stop follows the end of the connection.
 func (g *Gate) Stop() {
 	g.StopAdmissions()
 	g.tasks.Wait()
 	// The guard and isolated threads can keep the group open for longer.
-	removeMarks(g.group, unix.FAN_MARK_FILESYSTEM)
+	if !g.staysClosed.Load() {
+		removeMarks(g.group, unix.FAN_MARK_FILESYSTEM)
+	}
 	g.Close()
 	for _, file := range []*os.File{g.group, g.heartbeatTimer, g.stopEvent} {
 		_ = file.Close()

@@ -1,8 +1,11 @@
 package readgate
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +17,8 @@ const (
 	// HeartbeatTimeout is the time from the last true result of IsCurrent until the watchdog closes the
 	// gate, so the caches must stay valid for longer. A needless closure costs one event per kernel mount.
 	HeartbeatTimeout = 40 * time.Millisecond
+	// markCheckInterval bounds how long DenyReads outlasts its filesystem.
+	markCheckInterval = 100 * time.Millisecond
 	// GuardFileCount is the length of the result of GetGuardFiles.
 	GuardFileCount = 2
 )
@@ -31,6 +36,27 @@ func RunWatchdog(files []*os.File) {
 		}
 		removeMarks(group, unix.FAN_MARK_MOUNT)
 	}
+}
+
+// DenyReads runs in another process after the end of the connection, and returns once the gate of files has
+// no filesystem to protect. The kernel denies each event that is read, with EPERM, because it cannot open its file.
+func DenyReads(files []*os.File) {
+	group := int(files[0].Fd())
+	for removeMarks(files[0], unix.FAN_MARK_MOUNT); hasFilesystemMark(group); {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(group), Events: unix.POLLIN}}, int(markCheckInterval.Milliseconds()))
+		var event unix.FanotifyEventMetadata
+		// The open of a special file needs no request.
+		if _, err := unix.Read(group, unsafe.Slice((*byte)(unsafe.Pointer(&event)), unsafe.Sizeof(event))); err == nil {
+			_ = sendResponse(group, int(event.Fd), unix.FAN_ALLOW)
+			_ = unix.Close(int(event.Fd))
+		}
+	}
+}
+
+// hasFilesystemMark reports false after the last descriptor and mount of the filesystem have ended.
+func hasFilesystemMark(group int) bool {
+	description, _ := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", group))
+	return bytes.Contains(description, []byte("\nfanotify sdev:"))
 }
 
 func (g *Gate) runHeartbeat() {

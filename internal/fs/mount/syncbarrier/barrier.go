@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -49,14 +50,18 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
-// Barrier is the state of the hidden files of one mount. Except for WrapHandler and Start, its methods do nothing on nil.
+// Barrier is the state of the hidden files of one mount. Activate, Close and Wait do nothing on nil.
 type Barrier struct {
 	config                 Config
 	nodeIDs                map[string]uint64
 	barrierFile, errorFile hiddenFile
+	// receiver and sender are those of openDescriptorQueue.
+	receiver, sender *os.File
 	// holders counts the threads of openFiles.
 	holders sync.WaitGroup
 
+	// activationMutex is held during openFiles, which can wait for a syncfs and so for syncStores. It precedes mutex.
+	activationMutex sync.Mutex
 	// mutex guards the other fields, and serializes the calls on the hidden files. Its holder does not wait for the cluster.
 	mutex sync.Mutex
 	// opened is nil unless the barrier is active, and so has a dirty inode.
@@ -75,10 +80,17 @@ type openedFiles struct {
 	released               chan struct{}
 }
 
-// New returns an inactive barrier.
-func New(config Config) *Barrier {
-	return &Barrier{config: config, nodeIDs: map[string]uint64{rand.Text(): barrierNodeID, rand.Text(): errorNodeID}}
+// New returns an inactive barrier. Close and Wait must follow.
+func New(config Config) (*Barrier, error) {
+	receiver, sender, err := openDescriptorQueue()
+	if err != nil {
+		return nil, err
+	}
+	return &Barrier{config: config, nodeIDs: map[string]uint64{rand.Text(): barrierNodeID, rand.Text(): errorNodeID}, receiver: receiver, sender: sender}, nil
 }
+
+// GetGuardFile returns the argument of NewFinisher.
+func (b *Barrier) GetGuardFile() *os.File { return b.receiver }
 
 // WrapHandler returns a handler that serves the hidden files, and passes the other requests to next.
 func (b *Barrier) WrapHandler(next fuse.RawFileSystem) fuse.RawFileSystem {
@@ -88,6 +100,12 @@ func (b *Barrier) WrapHandler(next fuse.RawFileSystem) fuse.RawFileSystem {
 // Start looks the hidden files up, because a later lookup could wait for the lock of the root directory.
 // pinInode must keep the inode of descriptor cached, without preventing an unmount.
 func (b *Barrier) Start(pinInode func(descriptor int) error) error {
+	defer func() {
+		// With a name, a file would be in the inotify events of the root directory.
+		for name := range b.nodeIDs {
+			b.config.Connection.InvalidateEntry(fuse.FUSE_ROOT_ID, name)
+		}
+	}()
 	return fusedev.RunIsolated(b.config.WrapOwnCall(func() error {
 		for name := range b.nodeIDs {
 			descriptor, err := b.config.Connection.OpenPath(name, unix.O_PATH)
@@ -107,17 +125,23 @@ func (b *Barrier) Activate() {
 	if b == nil {
 		return
 	}
+	b.activationMutex.Lock()
+	defer b.activationMutex.Unlock()
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.opened != nil || b.isClosed {
+	isNeeded := b.opened == nil && !b.isClosed
+	if b.mutex.Unlock(); !isNeeded {
 		return
 	}
 	opened, err := b.openFiles()
-	if err == nil {
-		b.opened = opened
-		err = b.barrierFile.markDirty(opened.barrierPath)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err != nil || b.isClosed {
+		close(opened.released)
+		b.logFailure(err)
+		return
 	}
-	b.logFailure(err)
+	b.opened = opened
+	b.logFailure(errors.Join(sendDescriptor(b.sender, opened.errorPath), b.barrierFile.markDirty(opened.barrierPath)))
 }
 
 // openFiles opens the files through a private mount, so that they do not make the mount point busy.
@@ -186,6 +210,7 @@ func (b *Barrier) reportFailuresLocked(syncError error) {
 func (b *Barrier) deactivateLocked(syncError error) {
 	if b.opened != nil {
 		b.reportFailuresLocked(syncError)
+		_ = unix.Close(receiveDescriptor(b.receiver))
 		close(b.opened.released)
 		b.opened = nil
 	}
@@ -193,7 +218,7 @@ func (b *Barrier) deactivateLocked(syncError error) {
 
 // RunDeactivation deactivates the barrier whenever no store is possible, until ctx ends.
 func (b *Barrier) RunDeactivation(ctx context.Context) {
-	for b != nil && clock.Sleep(ctx, idleCheckInterval) {
+	for clock.Sleep(ctx, idleCheckInterval) {
 		b.mutex.Lock()
 		if !b.config.Stores.HasWritableFiles() {
 			b.deactivateLocked(nil)
@@ -220,6 +245,7 @@ func (b *Barrier) Close() {
 func (b *Barrier) Wait() {
 	if b != nil {
 		b.holders.Wait()
+		_ = errors.Join(b.receiver.Close(), b.sender.Close())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -20,8 +21,15 @@ const longWritePollInterval = time.Millisecond
 // longWriteTable holds the last write of several requests of each thread, until it is seen to have returned.
 type longWriteTable struct {
 	mutex    sync.Mutex
-	calls    map[uint32]*caller.Call
+	calls    map[uint32]*longWrite
 	isClosed bool
+	// guardFile may be nil.
+	guardFile *os.File
+}
+
+type longWrite struct {
+	call        *caller.Call
+	isCommitted bool
 }
 
 // addCall precedes the commit of call.
@@ -32,9 +40,9 @@ func (t *longWriteTable) addCall(threadID uint32, call *caller.Call) error {
 		return fmt.Errorf("the mount would end during a write of %d bytes: %w", call.Length, syscall.ENOTCONN)
 	}
 	if t.calls == nil {
-		t.calls = map[uint32]*caller.Call{}
+		t.calls = map[uint32]*longWrite{}
 	}
-	t.calls[threadID] = call
+	t.calls[threadID] = &longWrite{call: call}
 	return nil
 }
 
@@ -43,13 +51,16 @@ func (t *longWriteTable) removeReturnedCalls(inspector *caller.Inspector) int {
 	t.mutex.Lock()
 	calls := maps.Clone(t.calls)
 	t.mutex.Unlock()
-	maps.DeleteFunc(calls, func(_ uint32, call *caller.Call) bool {
-		isInProgress, err := inspector.IsInProgress(call)
+	maps.DeleteFunc(calls, func(_ uint32, write *longWrite) bool {
+		isInProgress, err := inspector.IsInProgress(write.call)
 		return isInProgress || err != nil
 	})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.calls, func(threadID uint32, call *caller.Call) bool { return calls[threadID] == call })
+	maps.DeleteFunc(t.calls, func(threadID uint32, write *longWrite) bool { return calls[threadID] == write })
+	if len(calls) > 0 {
+		t.writeGuardFileLocked()
+	}
 	return len(t.calls)
 }
 

@@ -22,6 +22,8 @@ type splitCall struct {
 	offset, nextOffset int64
 	// snapshot is nil for a write, all of which has been committed or staged.
 	snapshot *readSnapshot
+	// releaseBuffers is nil, or the result of the populateBuffers of Write.End.
+	releaseBuffers func()
 }
 
 func (c *splitCall) getEndOffset() int64 { return c.offset + c.call.Length }
@@ -29,6 +31,9 @@ func (c *splitCall) getEndOffset() int64 { return c.offset + c.call.Length }
 func (c *splitCall) close() {
 	if c.snapshot != nil {
 		c.snapshot.view.Close()
+	}
+	if c.releaseBuffers != nil {
+		c.releaseBuffers()
 	}
 }
 
@@ -120,4 +125,5 @@ func (s *Service) Close() {
 	for _, split := range s.splitCalls.list() {
 		split.close()
 	}
+	_ = s.longWrites.guardFile.Close() // It can be nil.
 }

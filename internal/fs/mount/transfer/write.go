@@ -84,13 +84,18 @@ func (w *Write) checkCall() error {
 	if err := s.checkRingOffset(w.file, request, call); err != nil {
 		return err
 	}
-	if call.Source == caller.SourceSystemCall && call.Length > int64(request.Length) {
+	if w.isLong() {
 		return s.longWrites.addCall(request.ThreadID, call)
 	}
 	if isWholeAppend := call.Source.IsAsynchronous() && call.IsIntentKnown && call.IsAppend; isWholeAppend {
 		return nil
 	}
 	return s.admitLoneRequest(request, call.Source, request.Length)
+}
+
+// isLong reports whether the request is the first of several of a system call.
+func (w *Write) isLong() bool {
+	return !w.isAcknowledgement && w.split.call.Source == caller.SourceSystemCall && w.split.call.Length > int64(w.request.Length)
 }
 
 // IsAcknowledgement reports whether an earlier request has committed the bytes of this one. Commit must then be omitted.
@@ -129,10 +134,15 @@ func (w *Write) Commit(ctx context.Context, credentials fs.Credentials) (err err
 }
 
 // End must precede the reply to the request, which is a success if err is nil.
-func (w *Write) End(err error) {
+// populateBuffers is fusedev.Connection.PopulateBuffers for the file.
+func (w *Write) End(err error, populateBuffers func(dataLength int64) (release func())) {
 	s, request := w.service, w.request
 	s.heldWriteBytes.Add(-w.heldLength)
 	if err == nil {
+		if w.isLong() {
+			w.split.releaseBuffers = populateBuffers(w.split.call.Length - int64(request.Length))
+			s.longWrites.recordCommit(request.ThreadID)
+		}
 		w.file.sizes.RecordGrowth(request.Offset + int64(request.Length))
 		s.suspendSplitCall(w.split, request, request.Length)
 		return
