@@ -3,6 +3,7 @@ package fusedev
 import (
 	"errors"
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -75,6 +76,12 @@ func (d Device) StartRequest(protocol *fuse.ProtocolServer, request []byte) {
 		length, _ := protocol.HandleRequest([][]byte{request}, [][]byte{reply})
 		_, _ = unix.Write(d.descriptor, reply[:length]) // It fails only if the request no longer exists.
 	}()
+}
+
+// hasQueuedRequest waits up to timeout for a request. It also reports the end of the connection.
+func (d Device) hasQueuedRequest(timeout time.Duration) bool {
+	count, _ := unix.Poll([]unix.PollFd{{Fd: int32(d.descriptor), Events: unix.POLLIN}}, int(timeout.Milliseconds()))
+	return count > 0
 }
 
 // hasConnectionEnded takes the error of a read of a device.

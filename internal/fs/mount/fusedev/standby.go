@@ -18,8 +18,9 @@ import (
 const (
 	// standbyInterval separates the scans of the slots, and bounds a wait for a request.
 	standbyInterval = 2 * time.Millisecond
-	// flushIdleDuration is the time without a request that ends a flush.
-	flushIdleDuration = 20 * time.Millisecond
+	// idleDuration is the time without a writeback after which none is expected.
+	idleDuration   = 20 * time.Millisecond
+	flushPassCount = 3
 )
 
 // PageRequest is a READ or WRITE request of [Offset, EndOffset) of a node.
@@ -43,6 +44,8 @@ type Standby struct {
 	mayAnswer func(PageRequest) bool
 	// root is nil until the mount has answered the open of the root directory.
 	root atomic.Pointer[os.File]
+	// answerTime is nil, or the time of the last reply to a writeback.
+	answerTime atomic.Pointer[time.Time]
 
 	// mutex guards the other fields, the end of the log and the calls of mayAnswer.
 	mutex       sync.Mutex
@@ -97,25 +100,43 @@ func (s *Standby) FlushPages() {
 	}
 	defer s.Activate()()
 	initialOffset := s.log.state.endOffset.Load()
-	_ = unix.Syncfs(int(root.Fd())) // The invalidations write back what remains.
-	// That call does not wait for the replies.
-	for endOffset := int64(-1); endOffset != s.log.state.endOffset.Load(); time.Sleep(flushIdleDuration) {
-		if endOffset = s.log.state.endOffset.Load(); s.log.state.startOffset.Load() == endOffset && endOffset != initialOffset {
-			return // The mount is running.
+	// The kernel skips a file while the connection is congested, as by the writebacks that the mount has left.
+	for range flushPassCount {
+		_ = unix.Syncfs(int(root.Fd())) // The invalidations write back what remains.
+		// That call does not wait for the replies.
+		for time.Sleep(idleDuration); s.IsBusy(); time.Sleep(idleDuration) {
+			if s.log.state.startOffset.Load() > initialOffset {
+				return // The mount is running.
+			}
 		}
 	}
+}
+
+// IsBusy reports whether an active s has writebacks to answer.
+func (s *Standby) IsBusy() bool {
+	answerTime := s.answerTime.Load()
+	return answerTime != nil && time.Since(*answerTime) < idleDuration || s.device.hasQueuedRequest(0)
+}
+
+// answerWrite reports whether the reply has succeeded.
+func (s *Standby) answerWrite(request *requestSlot) bool {
+	isAnswered := s.device.AnswerWrite(request) == nil
+	if isAnswered {
+		s.answerTime.Store(new(time.Now()))
+	}
+	return isAnswered
 }
 
 // ListReads returns the unanswered READ requests of nodeID that s knows, by offset. Each holds the locks of its pages.
 func (s *Standby) ListReads(nodeID uint64) (reads []PageRequest) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.forgetTakenReadsLocked()
 	for _, read := range s.loggedReads {
 		if read.NodeID == nodeID {
 			reads = append(reads, read)
 		}
 	}
+	s.mutex.Unlock()
 	for index := range s.log.state.slots {
 		if request, isFound := s.readSlot(index, opcodeRead); isFound && request.NodeId == nodeID {
 			reads = append(reads, describeRequest(&request))
@@ -145,8 +166,7 @@ func (s *Standby) readRequests() {
 	buffer := make([]byte, smallDataLength+messageOverhead)
 	for {
 		s.waitUntilActive()
-		descriptors := []unix.PollFd{{Fd: int32(s.device.descriptor), Events: unix.POLLIN}}
-		if count, _ := unix.Poll(descriptors, int(standbyInterval.Milliseconds())); count <= 0 {
+		if !s.device.hasQueuedRequest(standbyInterval) {
 			continue
 		}
 		if length, err := unix.Read(s.device.descriptor, buffer); err == nil {
@@ -167,7 +187,7 @@ func (s *Standby) logRequest(message []byte) {
 	}
 	entryOffset := s.appendEntryLocked(logEntry{requestLength: int32(len(message))}, message)
 	if isAnswered {
-		_ = s.device.AnswerWrite(request) // It fails if the mount has been faster.
+		s.answerWrite(request) // It fails if the mount has been faster.
 	} else if header.Opcode == opcodeRead {
 		read := describeRequest(request)
 		read.IsLogged, read.entryOffset = true, entryOffset
@@ -193,7 +213,7 @@ func (s *Standby) scanSlots() {
 					s.appendEntryLocked(logEntry{unique: request.Unique, slotIndex: int32(index)}, nil)
 				}
 				// The reply fails until the mount has read the whole request.
-				if s.device.AnswerWrite(&request) == nil {
+				if s.answerWrite(&request) {
 					answeredUniques[index] = request.Unique
 				}
 			}

@@ -84,8 +84,8 @@ func (d *dropper) invalidateInterval(dropped record, offset, endOffset int64) {
 		defer runtime.UnlockOSThread()
 		threadID := unix.Gettid()
 		d.running.Go(func() {
-			if waitUntilSleeping(threadID, ended) {
-				d.splitInterval(dropped, offset, endOffset, ended)
+			for isSplit := false; !isSplit && waitUntilSleeping(threadID, ended); {
+				isSplit = d.splitInterval(dropped, offset, endOffset, ended)
 			}
 		})
 	}
@@ -105,19 +105,23 @@ func (d *dropper) hasStandby(dropped record) bool {
 }
 
 // splitInterval follows the sleep of an invalidation of [offset, endOffset), and is otherwise like startParts.
-func (d *dropper) splitInterval(dropped record, offset, endOffset int64, covered <-chan struct{}) {
+// It reports false if that sleep may end by itself. Needless threads would delay the standby, and so cause more sleeps.
+func (d *dropper) splitInterval(dropped record, offset, endOffset int64, covered <-chan struct{}) bool {
 	var reads []fusedev.PageRequest
 	if d.hasStandby(dropped) {
 		reads = slices.DeleteFunc(d.standby.ListReads(dropped.nodeID), func(read fusedev.PageRequest) bool {
 			return read.EndOffset <= offset || read.Offset >= endOffset
 		})
+		if len(reads) == 0 && d.standby.IsBusy() {
+			return false
+		}
 	}
 	if len(reads) == 0 {
 		d.startParts(dropped, offset, endOffset, pageLength, covered)
-		return
+		return true
 	}
 	if reads[0].Offset <= offset && reads[0].EndOffset >= endOffset {
-		return
+		return true
 	}
 	for _, read := range reads {
 		d.startParts(dropped, offset, read.Offset, minInitialPartLength, covered)
@@ -128,6 +132,7 @@ func (d *dropper) splitInterval(dropped record, offset, endOffset int64, covered
 		offset = max(offset, read.EndOffset)
 	}
 	d.startParts(dropped, offset, endOffset, minInitialPartLength, covered)
+	return true
 }
 
 // waitUntilSleeping reports whether threadID was in one uninterruptible sleep at two checks, before ended was closed.

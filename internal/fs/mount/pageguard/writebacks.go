@@ -7,8 +7,8 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
-// earlyFlushDuration is how long before an expiry the guard writes the dirty pages back. A running mount has renewed by then.
-const earlyFlushDuration = 400 * time.Millisecond
+// earlyFlushDuration is how long before an expiry the guard writes the dirty pages back. A running mount has usually renewed by then.
+const earlyFlushDuration = 750 * time.Millisecond
 
 // startStandby returns the standby of the mapping inodes, or nil if the mount has none. Without it, each dirty page takes a thread.
 func startStandby(devices []fusedev.Device, table *os.File, handoverFiles []*os.File) *fusedev.Standby {
