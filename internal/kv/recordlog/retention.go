@@ -61,7 +61,7 @@ func (s *Store) computeRetentionStart() wal.Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	segmentCount, endSegment := uint64(s.chargedBytes*9/8/db.GetSegmentBytes()+excessCount), db.GetLogEnd().GetSegmentNumber()
-	return min(wal.GetSegmentStart(endSegment-min(endSegment, segmentCount)), db.GetRetentionStart())
+	return max(min(wal.GetSegmentStart(endSegment-min(endSegment, segmentCount)), db.GetRetentionStart()), db.GetDamageEnd())
 }
 
 // listOldRecords returns the attached records before retentionStart, in the order of the write-ahead log, of which only a prefix can be released.

@@ -25,7 +25,7 @@ func (h *Host) runRetention() {
 	var lastTime time.Duration
 	for clock.Sleep(h.ctx, retentionInterval) {
 		end, now := h.config.Engine.GetLogEnd(), h.readClock()
-		if segment := end.GetSegmentNumber(); segment == released.GetSegmentNumber() ||
+		if segment := end.GetSegmentNumber(); segment == released.GetSegmentNumber() && released >= h.config.Engine.GetDamageEnd() ||
 			segment == lastEnd.GetSegmentNumber() && now < lastTime+idleRetentionInterval {
 			continue
 		}

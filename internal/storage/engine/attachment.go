@@ -81,7 +81,7 @@ func (e *Engine) readAttachment(attachment Attachment) ([]byte, error) {
 // GetRetentionStart returns the position before which the owner of the
 // attachments should replace them by rows, so that the log stays bounded.
 func (e *Engine) GetRetentionStart() wal.Position {
-	return wal.GetSegmentStart(max(e.GetLogEnd().GetSegmentNumber(), retainedSegmentCount) - retainedSegmentCount)
+	return max(wal.GetSegmentStart(max(e.GetLogEnd().GetSegmentNumber(), retainedSegmentCount)-retainedSegmentCount), e.GetDamageEnd())
 }
 
 // GetSegmentBytes returns the usual size of a segment of the log.

@@ -82,6 +82,8 @@ type Engine struct {
 	// allSlotsMutex keeps two callers that need every commit slot from taking some each.
 	allSlotsMutex sync.Mutex
 	loggedBytes   atomic.Uint64
+	// damageEnd is the result of GetDamageEnd.
+	damageEnd atomic.Uint64
 	// firstAttachment is a wal.Position at or before every attachment in use, or noAttachment.
 	firstAttachment atomic.Uint64
 	admission       *admission

@@ -40,17 +40,20 @@ type scrubPass struct {
 	totalBytes, verifiedBytes int64
 }
 
-// RunScrub verifies the engine's tables and every payload once per interval, at a
+// RunScrub verifies the engine's tables, its log and every payload once per interval, at a
 // limited rate, and records the corrupt payloads as missing. It returns when ctx ends, which
 // must precede Store.Close.
 func (s *Store) RunScrub(ctx context.Context, interval time.Duration) {
-	paceTable := func(tableBytes int64) error {
-		clock.Sleep(ctx, computeScrubDelay(tableBytes, scrubBytesPerSecond))
+	paceRead := func(byteCount int64) error {
+		clock.Sleep(ctx, computeScrubDelay(byteCount, scrubBytesPerSecond))
 		return ctx.Err()
 	}
 	for delay := min(interval, firstScrubDelay); clock.Sleep(ctx, delay); delay = interval {
-		if err := s.engine.VerifyTables(paceTable); err != nil && ctx.Err() == nil {
+		if err := s.engine.VerifyTables(paceRead); err != nil && ctx.Err() == nil {
 			s.config.Logger.Error("scrub of the tables failed", "error", err)
+		}
+		if err := s.engine.VerifyLog(paceRead); err != nil && ctx.Err() == nil {
+			s.config.Logger.Error("scrub of the log failed", "error", err)
 		}
 		result, err := s.scrubPayloads(ctx)
 		if err == nil {
