@@ -22,7 +22,7 @@ func TestScrubFindsDamageOfTheLog(t *testing.T) {
 					c.invertLoggedBytes(index, []byte(c.value[:10_000]), test.entryDamageBytes)
 					c.invertLoggedBytes(index, []byte(unflushedKey), 200)
 				}
-				time.Sleep(5 * time.Minute)
+				time.Sleep(25 * time.Second)
 				for index := range test.nodeCount {
 					c.StopNode(index)
 				}

@@ -89,7 +89,7 @@ func (i steppedInode) setAttributes(ctx context.Context, changes fs.AttributeCha
 
 // checkEachStep runs one update for each of its steps, before which it calls interrupt. The update
 // ends if that returns an error, and is then repeated. The result must be a complete copy.
-func checkEachStep(t *testing.T, interrupt func(update func()) error) {
+func checkEachStep(t *testing.T, interrupt func(source, destination Location) error) {
 	cluster := startCluster(t)
 	source, err := cluster.OpenDestination(t.Context(), "/source")
 	require.NoError(t, err)
@@ -103,7 +103,6 @@ func checkEachStep(t *testing.T, interrupt func(update func()) error) {
 		parent, err := cluster.FileSystem.MakeDirectory(t.Context(), cluster.Credentials, fs.RootInode, fmt.Sprint(stepIndex), 0o755)
 		require.NoError(t, err)
 		destination := Location{parent: liveDirectory{cluster, parent.Inode}, name: "copy"}
-		update := func() { assertCopy(t, source, destination, true) }
 		var mutex sync.Mutex
 		var stepCount int
 		var stepErr error
@@ -111,12 +110,12 @@ func checkEachStep(t *testing.T, interrupt func(update func()) error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if stepCount++; stepCount == stepIndex+1 {
-				stepErr = interrupt(update)
+				stepErr = interrupt(source, destination)
 			}
 			return stepErr
 		}}}
 		if err := runUpdate(t, source, stepped); stepErr != nil {
-			update()
+			assertCopy(t, source, destination, true)
 		} else {
 			require.NoError(t, err, "step %d", stepIndex)
 		}
@@ -138,12 +137,29 @@ func checkEachStep(t *testing.T, interrupt func(update func()) error) {
 }
 
 func TestUpdateCompletesACopyThatEndedAtAnyStep(t *testing.T) {
-	checkEachStep(t, func(func()) error { return syscall.EROFS })
+	checkEachStep(t, func(_, _ Location) error { return syscall.EROFS })
+}
+
+// linklessDirectory ends a copy at its first link.
+type linklessDirectory struct{ writableDirectory }
+
+func (d linklessDirectory) openDirectory(ctx context.Context, child *entry) (directory, error) {
+	opened, err := d.writableDirectory.openDirectory(ctx, child)
+	return linklessDirectory{opened.(writableDirectory)}, err
+}
+
+func (linklessDirectory) createLink(context.Context, targetName, *entry, string) error {
+	return syscall.EROFS
 }
 
 func TestUpdatesThatOverlapAtAnyStepKeepHardLinks(t *testing.T) {
-	checkEachStep(t, func(update func()) error {
-		update()
+	checkEachStep(t, func(source, destination Location) error {
+		assertCopy(t, source, destination, true)
+		return nil
+	})
+	checkEachStep(t, func(source, destination Location) error {
+		destination.parent = linklessDirectory{destination.parent.(writableDirectory)}
+		_ = runUpdate(t, source, destination) // It fails unless every link exists.
 		return nil
 	})
 }
