@@ -462,6 +462,10 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u35-quota-in-partial-outage](bugs/u35-quota-in-partial-outage.md) | U35: no quota was updated while a metadata range was unavailable |  |
 | [u36-conversion-charges-other-project](bugs/u36-conversion-charges-other-project.md) | U36: renames during a conversion may charge another project |  |
 | [t433-directory-inherits-own-project](bugs/t433-directory-inherits-own-project.md) | T433: a directory inherited its own former project |  |
+| [t461-problems-without-alerts](bugs/t461-problems-without-alerts.md) | T461: a failed marker directory triggered no alert |  |
+| [t462-wait-misses-snapshots](bugs/t462-wait-misses-snapshots.md) | T462: `wait` never saw a `nereid:` path in a snapshot |  |
+| [t463-repair-keeps-stale-name](bugs/t463-repair-keeps-stale-name.md) | T463: `fsck --repair` could keep the former name of a directory |  |
+| [t464-worker-enables-acls](bugs/t464-worker-enables-acls.md) | T464: a worker's credential could run `acl enable` |  |
 | [u37-reservation-queue](bugs/u37-reservation-queue.md) | U37: a reservation queue that advances times out |  |
 | [u38-listings-exhaust-holds](bugs/u38-listings-exhaust-holds.md) | U38: open listings exhaust the holds of a range |  |
 | [u39-transactions-exhaust-memory](bugs/u39-transactions-exhaust-memory.md) | U39: open transactions take the memory of a mount without a limit |  |
@@ -469,5 +473,6 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u41-leader-failure-stalls-writer](bugs/u41-leader-failure-stalls-writer.md) | U41: the failure of a hot file's leader stalls a write for over 2 s |  |
 | [u42-simulation-accepts-any-error](bugs/u42-simulation-accepts-any-error.md) | U42, U43: the simulation accepted any `EIO`, and CI ran a varying number of seeds |  |
 | [u47-outdated-format-fixture](bugs/u47-outdated-format-fixture.md) | U47: the fixture of format 4 was not written by its release |  |
+| [u48-documents-and-log-scrub](bugs/u48-documents-and-log-scrub.md) | U48: the scrub omitted the log, and documents contradicted each other |  |
 | [u49-wal-reader-on-second-mount](bugs/u49-wal-reader-on-second-mount.md) | U49: a reader of a SQLite WAL database on a second mount saw half of a transaction |  |
 | [u50-closed-file-stays-locked](bugs/u50-closed-file-stays-locked.md) | U50: a closed file is still locked for another mount |  |
