@@ -112,6 +112,12 @@ func TestPageReadAfterATruncationDoesNotWaitForAReturnedWrite(t *testing.T) {
 	defer releaseRead()
 	getResult := startSplice(t, file.descriptor)
 	pageRead.wait(t, "page read")
+	var cached unix.Cachestat_t
+	if unix.Cachestat(uint(file.descriptor), new(unix.CachestatRange), &cached, 0) != nil || cached.Cache == 0 {
+		releaseRead()
+		getResult()
+		t.Skip("this kernel splices without the page cache, so no write waits for a page")
+	}
 	var writerID atomic.Uint32
 	file.calls.Go(func() {
 		runtime.LockOSThread()
