@@ -77,6 +77,7 @@ type Subscription struct {
 	closeSequence uint64
 	extensionState
 	proxyState
+	idleState
 	writableState
 }
 
@@ -143,6 +144,7 @@ func (s *Subscription) Confirm(ctx context.Context, observed wire.HeaderVersion,
 func (s *Subscription) tryConfirm(observed wire.HeaderVersion, needsEveryChange bool) (latest wire.HeaderVersion, isConfirmed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.resumeRenewals()
 	s.observeVersion(observed)
 	s.needsEveryChange = s.needsEveryChange || needsEveryChange
 	return s.latest, s.isClosed || clock.Now().Before(s.expiry) && (!s.needsEveryChange || !s.mayBeGrowthOnly) && (s.writableCache == nil || s.isKnownWritable)
@@ -180,6 +182,7 @@ func (s *Subscription) Close() {
 		}
 	}
 	s.client.subscriptions.remove(s)
+	s.client.resumeIdleSubscriptions()
 	s.closeSequence = s.client.sequence.Add(1)
 	s.cancelAtGrantor(s.closeSequence)
 }
@@ -227,7 +230,9 @@ func (s *Subscription) expire() {
 	if s.extension > 0 && version.IsAfter(s.acknowledged) {
 		s.acknowledged = version
 	}
-	s.startRefresh()
+	if !s.isIdle {
+		s.startRefresh()
+	}
 }
 
 // startRefresh needs the mutex.

@@ -63,9 +63,12 @@ func (c *Client) renewBatch(due []*Subscription) {
 	for _, s := range due {
 		// A grant replaces this retry with the next renewal.
 		s.mutex.Lock()
-		s.scheduleRenewal(maxRetryDelay)
+		isIdle := s.stopIfIdle()
+		if !isIdle {
+			s.scheduleRenewal(maxRetryDelay)
+		}
 		s.mutex.Unlock()
-		if s.requestSlot.TryLock(ctx) {
+		if !isIdle && s.requestSlot.TryLock(ctx) {
 			defer s.requestSlot.Unlock()
 			batch = append(batch, s)
 		}

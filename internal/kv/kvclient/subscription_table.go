@@ -14,6 +14,9 @@ type subscriptionTable struct {
 	subscriptions map[cacheKey]*Subscription
 	// due holds the subscriptions that the next batch renews.
 	due []*Subscription
+	// maxCount is 0 for defaultMaxSubscriptionCount. See subscription_idle.go.
+	maxCount    int
+	mayHaveIdle bool
 }
 
 func (t *subscriptionTable) add(s *Subscription) {
