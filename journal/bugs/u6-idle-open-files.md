@@ -8,9 +8,19 @@
 
 **Test.** `TestHeartbeatStopsUntilExpiredPagesAreDropped`.
 
-**Still open: the stall,** and with it the expiries, which can lose a [direct read into a mapping](n16-read-into-mapping.md). Neither of these was built:
+**Fix of the stall** (`kvclient/subscription_idle.go`). A client with over 8,192 subscriptions stops renewing those that follow only a length and have not been confirmed for 0.6 s. They expire as in an outage, which closes the read gate, but start no refresh. The next use renews one, and all are renewed once 4,096 remain.
 
-- One timer for each renewal instant instead of one for each subscription, and a refresh after an expiry that waits for the batched renewal. That would raise the threshold. But 100,000 files would still need 270,000 renewals a second.
-- No subscription for an idle file without pages. Its mapping inode needs none. Its cached size does, because the kernel ends a splice there without a request. The mount could raise that size to the maximum, and subscribe again at the next request. That fails `RWF_APPEND` through a writable descriptor, so it covers only read-only ones.
+| One run each, on a busy machine | Open files | Longest three calls | Cores of the mount |
+|---|---|---|---|
+| Before | 14,932, where the script gave up | 10.1 s | 2.2 |
+| After | 100,000 | 0.5 s | 0.7 and, in a second run, 0.1 |
 
-`open_files_stall_mount.py` is the expected failure of the stall. Its original showed it beside a load average of 100 or more; this port has not been run.
+After all nodes had been stopped for 15 s with 100,000 files, and the mount with 40,000, those calls took at most 0.3 s from 5 s after the resumption.
+
+**Not built.** One timer for each renewal instant would still need 270,000 renewals a second for 100,000 files. Raising the cached size of an idle file to the maximum would keep the gate open, but fails `RWF_APPEND` through a writable descriptor.
+
+**Cost,** only beyond that count: every read on the mount is an event of the gate. A `copy_file_range` at the former end of an idle file that has grown gives `EIO` once (T223).
+
+**What remains.** Files with pages are renewed however many there are, because an expiry can lose a [direct read into a mapping](n16-read-into-mapping.md). That has no expected failure, and no limit refuses an `open`.
+
+**Tests.** `TestIdleCachesBeyondTheLimitLapseUntilTheirNextUse`, `TestIdleFileBeyondTheLimitShowsRemoteAppends` and `open_files_stall_mount.py`.

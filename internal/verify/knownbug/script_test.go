@@ -20,7 +20,6 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
-	"closed_file_refuses_flock":  "U50",
 	"copy_after_outage_fails":    "T223",
 	"deadlock_across_two_mounts": "T235",
 }
@@ -36,11 +35,12 @@ var intermittentBugIDs = map[string]string{
 	// The calls are random, and the bug has shown in one run.
 	"conversion_charges_other_project": "U36",
 	// The load saturates a process only if the machine is slow or busy enough.
-	"open_files_stall_mount": "U6",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
 var fixedBugIDs = map[string]string{
+	"open_files_stall_mount":                          "U6",
+	"closed_file_refuses_flock":                       "U50",
 	"clone_credential_writes_original":                "T242",
 	"retire_ca_cuts_off_running_mount":                "U32",
 	"deleted_small_files_keep_space":                  "U30",
