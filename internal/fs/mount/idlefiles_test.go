@@ -3,6 +3,7 @@ package mount_test
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,8 @@ func TestIdleFileBeyondTheLimitShowsRemoteAppends(t *testing.T) {
 	readers := []func(source, target int) (int, error){
 		func(source, target int) (int, error) { return unix.Sendfile(target, source, new(int64(3)), 100) },
 		func(source, target int) (int, error) {
+			runtime.LockOSThread() // The mount recognizes the repetition by its thread.
+			defer runtime.UnlockOSThread()
 			length, err := unix.CopyFileRange(source, new(int64(3)), target, nil, 100, 0)
 			if errors.Is(err, unix.EIO) { // The kernel has used the outdated size before the gate (T223).
 				return unix.CopyFileRange(source, new(int64(3)), target, nil, 100, 0)
