@@ -98,3 +98,18 @@ func TestReadWaitsForTheUpdateOfAWritableCache(t *testing.T) {
 		}
 	})
 }
+
+// An update would compare every page that the cache has committed (T404).
+func TestReadDoesNotWaitForAWritableCacheThatHasMadeTheChange(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		owner, file := cluster.openClient(), cluster.openClient().openFile("file")
+		require.NoError(t, writeAt(t, file, []byte("old"), 0))
+		owner.addWritableCache("file", 0)
+		require.NoError(t, owner.openFile("file").WriteChanges(t.Context(), superuser, []byte("new"), []byte("old"), 0))
+		owner.process.Crash()
+		startTime := time.Now()
+		_, err := file.ReadAt(t.Context(), make([]byte, 1), 0)
+		require.NoError(t, err)
+		assert.Less(t, time.Since(startTime), refreshDuration)
+	})
+}

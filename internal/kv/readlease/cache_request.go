@@ -17,6 +17,7 @@ type cacheRequestState struct {
 func (t *Table) IssueCacheRequestID() uint64 { return t.lastCacheRequestID.Add(1) }
 
 // WaitForWritableCaches returns once each writable subscriber other than senderID has completed change.CacheRequest, canceled or expired.
+// An update concerns only those that have yet to acknowledge the change of another client.
 func (t *Table) WaitForWritableCaches(ctx context.Context, senderID uint64, change *wire.Change) error {
 	for {
 		updated, remaining := t.queueCacheRequest(ctx, senderID, change)
@@ -44,7 +45,9 @@ func (t *Table) queueCacheRequest(ctx context.Context, senderID uint64, change *
 		if request.IsFlush {
 			state = &entry.flush
 		}
-		if clientID == senderID || !entry.isWritable || entry.expiry <= now || wire.CoversCacheRequest(state.completedID, request.Id) {
+		// A cache has its own changes. To compare it with those can take minutes, while its commits continue.
+		isNeeded := request.IsFlush || entry.published.IsAfter(entry.acknowledged)
+		if !isNeeded || clientID == senderID || !entry.isWritable || entry.expiry <= now || wire.CoversCacheRequest(state.completedID, request.Id) {
 			continue
 		}
 		if state.queuedID < request.Id {

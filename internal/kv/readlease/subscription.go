@@ -22,6 +22,8 @@ type subscriber struct {
 	expiry time.Duration
 	// acknowledged is the version that the client has acted on.
 	acknowledged wire.HeaderVersion
+	// published is the newest version that another client has published to it.
+	published wire.HeaderVersion
 	// isNotified reports that a change has been queued since the client's last request.
 	isNotified   bool
 	isGrowthOnly bool
@@ -79,6 +81,7 @@ func (t *Table) Subscribe(clientID uint64, key Key, request *wire.Subscribe, ten
 		tenure:       tenure,
 		sequence:     request.Sequence,
 		expiry:       max(entry.expiry, t.clock.ReadMonotonic()+duration),
+		published:    entry.published,
 		acknowledged: getAcknowledgedVersion(request),
 		isGrowthOnly: request.IsGrowthOnly,
 		wasProxied:   request.WasProxied,
@@ -145,6 +148,9 @@ func (t *Table) notifySubscribers(writerID uint64, change *wire.Change, selectsF
 
 // notifySubscriber queues one change between two requests of the client, which learns of later ones from its next response.
 func (t *Table) notifySubscriber(clientID uint64, entry *subscriber, change *wire.Change) {
+	if change.GetVersion().IsAfter(entry.published) {
+		entry.published = change.GetVersion()
+	}
 	if !entry.isNotified {
 		entry.isNotified = true
 		t.queueChange(clientID, change.CloneVT(), entry.expiry)
