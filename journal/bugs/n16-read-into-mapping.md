@@ -22,11 +22,11 @@ An outage both delays a read and makes the mount expire the read's pinned buffer
 
 ## Ring reads across an expiry
 
-`findSubmittedBuffer` searches the entries of the process's rings, and of its `io_submit` whatever their number. If all that match the request name one buffer, the mount delivers the read. A ring keeps completed entries and the program can reuse a submitted one, so the search runs only around a missed renewal or an expiry, or after a read of over 1 s. The buffer is wrong only if the true entry has been reused and another has read the same bytes of that descriptor into a shared mapping.
+Such a read now gives `EIO` instead of losing its bytes. That needs an expiry of writable pages on this mount during the request, and a matching entry whose buffer is in a shared mapping, in a ring of the process or in its `io_submit` (`checkSubmittedBuffers`). A read through overlayfs fails likewise. The search runs only around a missed renewal or an expiry, or after a read of over 1 s. `TestRingReadFailsOnlyIfItMayFillADroppedPage` shows it.
 
-If the entries disagree, name a registered file, or the read comes through overlayfs, it gives `EIO`. That needs a candidate buffer in a shared mapping, and an expiry of writable pages on this mount during the request. `TestRingReadIntoMappingSurvivesAnExpiry` and `TestAmbiguousRingReadFailsOnlyIfItMayFillADroppedPage` show both.
+**A failed attempt (T405).** The first version delivered the read if all matching entries named one buffer. An independent test reused the true entry while an idle ring held that of a completed read, and the mount overwrote synced bytes of that mapping. Nothing proves that the true entry is still there, so the delivery was removed. The same case can now give a needless `EIO`. `TestCompletedRingEntryGetsNoStore` shows that it stores nothing.
 
-**Still open:** `O_DIRECT` reads of snapshots and of other filesystems, reused entries, and an unidentified buffer that is on another mount or is dropped before the request is read. `TestRingReadOfRegisteredFileIntoMappingSurvivesAnExpiry` is an expected failure. A prototype on a small FUSE server recovered such bytes:
+**Still open:** `O_DIRECT` reads of snapshots and of other filesystems, reused entries, and an unidentified buffer that is on another mount or is dropped before the request is read. `TestRingReadIntoMappingSurvivesAnExpiry` is an expected failure. A delivery of the reads of snapshots was written, but its test did not finish, and it was not kept. A prototype on a small FUSE server recovered such bytes:
 
 1. It held the writeback of the first page of an invalidation, which has then unmapped its whole range.
 2. `POSIX_FADV_DONTNEED` evicted the pages without another reference.

@@ -23,7 +23,7 @@ No call of the writer's mount concerns the file then. So an `open` for reading o
 
 The first design made the opener commit a change, and the mapper flush in its refresh. Read-only credentials cannot commit. And a flush waits for an `msync` before Linux 6.16, which waits for the refresh of the other mount, so two mappers could deadlock.
 
-**Cost.** Such an open takes three more round trips, and waits for the flush.
+**Cost.** Such an open takes three more round trips, and waits for the flush. Beside continuous random stores to 64 MiB, on a busy machine, that took up to 12 s (one run).
 
 **What remains.**
 

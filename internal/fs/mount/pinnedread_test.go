@@ -34,17 +34,41 @@ func TestAIOReadIntoMappingSurvivesAnExpiry(t *testing.T) {
 	require.Equal(t, "!", readAcrossExpiry(t, runAIO))
 }
 
+// The drop precedes the arrival of the request.
 func TestRingReadIntoMappingSurvivesAnExpiry(t *testing.T) {
-	require.Equal(t, "!", readAcrossExpiry(t, runIOURing))
+	stored := readAcrossExpiry(t, func(t *testing.T, request asyncRequest) int {
+		runIOURing(t, request) // Another expiry can fail it.
+		return len(request.data)
+	})
+	knownbug.ExpectFailure(t, "N16", func() error {
+		if stored != "!" {
+			return fmt.Errorf("the file has %q after the read and msync", stored)
+		}
+		return nil
+	})
 }
 
-func TestAIOReadIntoMappingSurvivesAnExpiryBesideARing(t *testing.T) {
-	defer openRing(t).close()
-	require.Equal(t, "!", readAcrossExpiry(t, runAIO))
+// The entry of a completed read matches a request whose own entry has been reused (T405).
+func TestCompletedRingEntryGetsNoStore(t *testing.T) {
+	file := startGrowingFile(t)
+	writeFile(t, file.path+".input", []byte("!"))
+	input, idle, active := openFile(t, file.path+".input", unix.O_RDONLY|unix.O_DIRECT), openRing(t), openRing(t)
+	defer idle.close()
+	defer active.close()
+	require.Equal(t, 1, idle.runRequest(t, asyncRequest{descriptor: input, data: file.mapping[:1]}))
+	copyInKernel(t, file.mapping, []byte("S"))
+	request, release := blockNextCall(t, &file.beforeRead)
+	file.calls.Go(func() { active.runRequest(t, asyncRequest{descriptor: input, data: make([]byte, 1)}) })
+	request.wait(t, "asynchronous read")
+	clear(active.entries)
+	file.expireCaches()
+	release()
+	file.calls.Wait()
+	require.Equal(t, "S", string(readAt(t, file.descriptor, 1, 0)))
 }
 
-// An earlier entry of the ring has read the same bytes into another buffer.
-func TestAmbiguousRingReadFailsOnlyIfItMayFillADroppedPage(t *testing.T) {
+// N16
+func TestRingReadFailsOnlyIfItMayFillADroppedPage(t *testing.T) {
 	requireWritableMappings(t)
 	file := startRemoteFile(t)
 	file.write(t, []byte("old"), 0)
@@ -78,20 +102,4 @@ func TestAmbiguousRingReadFailsOnlyIfItMayFillADroppedPage(t *testing.T) {
 	}
 	require.Equal(t, 1, readTwice(".private", make([]byte, 1), make([]byte, 1)))
 	require.Equal(t, -int(unix.EIO), readTwice(".mapped", mapping[:1], mapping[1:2]))
-}
-
-// The entry of a registered file does not show which file that is.
-func TestRingReadOfRegisteredFileIntoMappingSurvivesAnExpiry(t *testing.T) {
-	var result int
-	stored := readAcrossExpiry(t, func(t *testing.T, request asyncRequest) int {
-		request.isRegistered = true
-		result = runIOURing(t, request)
-		return 1
-	})
-	knownbug.ExpectFailure(t, "N16", func() error {
-		if stored != "!" {
-			return fmt.Errorf("the file has %q after a read with the result %d", stored, result)
-		}
-		return nil
-	})
 }

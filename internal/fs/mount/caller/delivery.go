@@ -107,7 +107,8 @@ func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error
 }
 
 // DeliverRead stores data, the reply to request, in the buffer of the read that has made request, if that buffer is a shared mapping.
-// It finds a blocked read call or a plain AIO read, and with searchesRings any submission. It can block in a page fault on a file of the mount.
+// It finds a blocked read call or a plain AIO read. With searchesRings, any other such submission gives ErrUnknownBuffer.
+// It can block in a page fault on a file of the mount.
 func (i *Inspector) DeliverRead(request Request, data []byte, searchesRings bool) error {
 	blockedCall, err := i.readSystemCall(request.ThreadID)
 	if err != nil {
@@ -116,7 +117,7 @@ func (i *Inspector) DeliverRead(request Request, data []byte, searchesRings bool
 	buffer, err := i.findBlockedBuffer(request, blockedCall)
 	isAsynchronous := blockedCall.isWorker || blockedCall.number == unix.SYS_IO_URING_ENTER || blockedCall.number == unix.SYS_IO_SUBMIT
 	if errors.Is(err, ErrNotInspectable) && searchesRings && isAsynchronous {
-		buffer, err = i.findSubmittedBuffer(request, blockedCall)
+		err = i.checkSubmittedBuffers(request, blockedCall)
 	}
 	if err != nil || buffer == nil {
 		return ignoreNotInspectable(err)
@@ -158,9 +159,9 @@ func (i *Inspector) findBlockedBuffer(request Request, blockedCall systemCall) (
 	return sliceSegments(arguments.segments, position, request.Length), nil
 }
 
-// findSubmittedBuffer is findBlockedBuffer for the reads of blockedCall, if that is io_submit, and of all rings of the process.
-// A ring keeps the entries of completed reads, whose buffers the program may have changed. So all matching entries must agree.
-func (i *Inspector) findSubmittedBuffer(request Request, blockedCall systemCall) (buffer []unix.RemoteIovec, _ error) {
+// checkSubmittedBuffers returns ErrUnknownBuffer if a read into a shared mapping matches request, in blockedCall or in a ring of the process.
+// No store may follow: the program can have reused the true entry, and a ring keeps those of completed reads.
+func (i *Inspector) checkSubmittedBuffers(request Request, blockedCall systemCall) error {
 	submissions, err := listRingSubmissions(request.ThreadID)
 	if err == nil && blockedCall.number == unix.SYS_IO_SUBMIT {
 		var reads []submission
@@ -168,30 +169,26 @@ func (i *Inspector) findSubmittedBuffer(request Request, blockedCall systemCall)
 		submissions = append(submissions, reads...)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var matches []match
 	for _, candidate := range slices.DeleteFunc(submissions, func(candidate submission) bool { return candidate.isWrite }) {
 		if matches, err = i.appendMatches(matches, request, candidate); ignoreNotInspectable(err) != nil {
-			return nil, err
+			return err
 		}
 	}
-	var allSegments []unix.RemoteIovec
-	isCertain := true
+	var segments []unix.RemoteIovec
 	for _, found := range matches {
-		part := sliceSegments(found.segments, found.position, request.Length)
-		isCertain = isCertain && !found.hasFixedFile && (buffer == nil || slices.Equal(buffer, part))
-		buffer, allSegments = part, append(allSegments, part...)
+		segments = append(segments, sliceSegments(found.segments, found.position, request.Length)...)
 	}
-	switch isMapped, err := hasMappedSegment(request.ThreadID, allSegments); {
-	case err != nil:
-		return nil, classifyError("the mappings of a reader", err)
-	case !isMapped:
-		return nil, nil
-	case !isCertain:
-		return nil, ErrUnknownBuffer
+	isMapped, err := hasMappedSegment(request.ThreadID, segments)
+	if err != nil {
+		return classifyError("the mappings of a reader", err)
 	}
-	return buffer, nil
+	if isMapped {
+		return ErrUnknownBuffer
+	}
+	return nil
 }
 
 // decodeRead is decodeTransfer that also finds the read of an io_submit that contains request.
