@@ -25,7 +25,8 @@ func TestIdleFileBeyondTheLimitShowsRemoteAppends(t *testing.T) {
 			runtime.LockOSThread() // The mount recognizes the repetition by its thread.
 			defer runtime.UnlockOSThread()
 			length, err := unix.CopyFileRange(source, new(int64(3)), target, nil, 100, 0)
-			if errors.Is(err, unix.EIO) { // The kernel has used the outdated size before the gate (T223).
+			// The kernel has used the outdated size before the gate (T223), which gives EPERM before Linux 6.14.
+			if errors.Is(err, unix.EIO) || errors.Is(err, unix.EPERM) {
 				return unix.CopyFileRange(source, new(int64(3)), target, nil, 100, 0)
 			}
 			return length, err
