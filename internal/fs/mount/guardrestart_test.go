@@ -1,15 +1,18 @@
 package mount_test
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -53,4 +56,23 @@ func TestStoppedGuardResumesWhenItsMountIsKilled(t *testing.T) {
 	require.NoError(t, server.Process.Kill())
 	waitUntilExited(t, guardID)
 	file.requireDisabled(t)
+}
+
+func TestMountAndGuardThatAreBothStoppedDropPages(t *testing.T) {
+	server, mountPoint := startMountProcess(t, func(*testcluster.Cluster, *mount.Mount) {})
+	if server == nil {
+		return
+	}
+	file := cacheFile(t, startMapperProcess(t), mountPoint+"/file")
+	guardID := findGuard(t, server.Process.Pid)
+	stopProcess(t, server) // It resumes the guard after the test.
+	require.NoError(t, unix.Kill(guardID, unix.SIGSTOP))
+	// The guard can have dropped the page before its own stop.
+	knownbug.ExpectIntermittentFailure(t, "K15", func() error {
+		time.Sleep(3 * time.Second) // No writer waits longer for this mount.
+		if count := file.mapping.countCachedPages(t); count > 0 {
+			return fmt.Errorf("%d pages are cached after the expiry of their subscription", count)
+		}
+		return nil
+	})
 }

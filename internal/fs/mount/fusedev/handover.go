@@ -39,6 +39,10 @@ type handoverState struct {
 	// The mount has taken the entries below startOffset, and the guard has written those below endOffset.
 	startOffset, endOffset atomic.Int64
 	slots                  [handoverSlotCount]requestSlot
+	// The guard reads into staged, so that its replacement can log a request if it is killed. Its length is 0 once that is logged.
+	staged [smallDataLength + messageOverhead]byte
+	// stagedEndOffset is 0, or the end of the entry of staged from just before it is appended.
+	stagedEndOffset atomic.Int64
 }
 
 // logOffset is the offset of the log in the memfd.

@@ -61,6 +61,7 @@ func NewStandby(device Device, files []*os.File, mayAnswer func(PageRequest) boo
 		return nil, err
 	}
 	s.activated.L = &s.mutex
+	s.logStagedRequest()
 	go func() {
 		// os.Open would provoke a POLL.
 		if root, err := reopenDescriptor(int(files[2].Fd()), unix.O_RDONLY|unix.O_DIRECTORY); err == nil {
@@ -163,24 +164,37 @@ func (s *Standby) readSlot(index int, opcode uint32) (request requestSlot, isFou
 
 // readRequests can stay in a read after the deactivation, if the mount has taken its request. It then logs one more.
 func (s *Standby) readRequests() {
-	buffer := make([]byte, smallDataLength+messageOverhead)
+	state := s.log.state
 	for {
 		s.waitUntilActive()
 		if !s.device.hasQueuedRequest(standbyInterval) {
 			continue
 		}
-		if length, err := unix.Read(s.device.descriptor, buffer); err == nil {
-			s.logRequest(buffer[:length])
-		} else if hasConnectionEnded(err) {
+		_ = unix.Madvise(viewBytes(state), unix.MADV_POPULATE_WRITE) // See population.go.
+		_, err := unix.Read(s.device.descriptor, state.staged[:])
+		if err == nil {
+			s.logStagedRequest()
+			continue
+		}
+		if clear(state.staged[:slotLength]); hasConnectionEnded(err) {
 			return
 		}
 	}
 }
 
-func (s *Standby) logRequest(message []byte) {
+// logStagedRequest does nothing if there is none, or if a former guard has logged it.
+func (s *Standby) logStagedRequest() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	header, request := getHeader(message), (*requestSlot)(unsafe.Pointer(&message[0]))
+	state := s.log.state
+	header, request := getHeader(state.staged[:]), (*requestSlot)(unsafe.Pointer(&state.staged))
+	defer state.stagedEndOffset.Store(0)
+	defer atomic.StoreUint32(&header.Length, 0)
+	if stagedEndOffset := state.stagedEndOffset.Load(); header.Length == 0 || stagedEndOffset != 0 && stagedEndOffset <= state.endOffset.Load() {
+		return
+	}
+	message := state.staged[:header.Length]
+	state.stagedEndOffset.Store(state.endOffset.Load() + entryLength + int64(len(message)))
 	isAnswered := header.Opcode == opcodeWrite && s.mayAnswer(describeRequest(request))
 	if isAnswered {
 		request.WriteFlags |= WriteFlagAnswered
