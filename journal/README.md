@@ -428,7 +428,9 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u5-lost-lock-fence](bugs/u5-lost-lock-fence.md) | U5: a process that had lost its POSIX lock overwrote the next holder's file |  |
 | [u6-idle-open-files](bugs/u6-idle-open-files.md) | U6: idle open files made mappings stale, and stall a mount |  |
 | [u7-drop-during-an-update](bugs/u7-drop-during-an-update.md) | U7: a drop during an update failed `msync`, or lost a store |  |
-| [u8-syncfs-skips-stores](bugs/u8-syncfs-skips-stores.md) | U8: `syncfs` succeeds without committing mapped stores |  |
+| [u8-syncfs-skips-stores](bugs/u8-syncfs-skips-stores.md) | U8: `syncfs` succeeded without committing mapped stores |  |
+| [t410-sync-barrier-regressions](bugs/t410-sync-barrier-regressions.md) | T410 to T412 and T414: the sync barrier failed, was visible, deadlocked, and delays `sync` |  |
+| [t413-killed-guard-loses-request](bugs/t413-killed-guard-loses-request.md) | T413: a killed guard lost the writeback that it had read |  |
 | [t470-queued-reads-time-out](bugs/t470-queued-reads-time-out.md) | T470: long reads in an advancing queue gave `EIO` |  |
 | [t471-client-paths-differ-from-linux](bugs/t471-client-paths-differ-from-linux.md) | T471 to T473: a trailing slash, `O_CREAT` with `O_DIRECTORY`, and 32-bit inode numbers |  |
 | [u9-read-into-write-only-mapping](bugs/u9-read-into-write-only-mapping.md) | U9: `read` into a mapping with `PROT_WRITE` alone gave `EFAULT` |  |

@@ -8,6 +8,12 @@
 
 **Cost.** The exit waits for those writes, for at most 27 s.
 
-**Still open: a killed mount.** The guard could acknowledge the remaining requests, from a shared record of the committed calls. A prototype of that gave the full count only if the mount had been stopped before the kill, and failed in 2 of 2 plain kills. The mount spends most of that time in the `read` that copies a request, and a fatal signal presumably fails the copy at its next page fault, after which `fuse_dev_do_read` ends the request with `EIO`. Left to try: populated buffers or `splice` for those reads, together with the guard's replies. Linux 6.1 cannot resend a request that the mount has read, so the guard would also need its ID.
+**Fix, for a killed mount.** Before the first reply, the mount records the thread and its count of completed writes in a memfd (`transfer/committedwrites.go`). After its death, the guard resends the requests, acknowledges each `WRITE` of a call that is still in progress, and aborts only when those have returned.
 
-**Tests.** `TestUnmountLetsCommittedLongWriteReturnItsLength`. The script `killed_mount_shortens_committed_write` is the expected failure.
+A prototype with only those replies failed in 2 of 2 plain kills. The mount spends most of that time in the `read` that copies a request, a fatal signal fails the copy at its next page fault, and `fuse_dev_do_read` then ends the request with `EIO`. So the readers' buffers are populated while such a call has requests left (`fusedev/population.go`). The script then passed 3 of 3 runs.
+
+**Cost.** Each long write populates up to 32 MiB for each idle reader, of which there are about four. The time was not measured.
+
+**What remains.** A kill of the guard too, and kernels before 6.9, which cannot resend a request that the mount has read. The guard would need its ID.
+
+**Tests.** `TestUnmountLetsCommittedLongWriteReturnItsLength`, `TestKilledMountLetsCommittedLongWriteReturnItsLength`, `TestBuffersOfReadersArePopulatedUntilRelease`, and the script `killed_mount_shortens_committed_write`.

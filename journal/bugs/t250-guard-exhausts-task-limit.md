@@ -10,6 +10,6 @@
 
 **Cost.** Under such a limit, fewer dirty pages of a stopped mount are blocked: an eighth of the available threads.
 
-**What remains.** Other processes can take the threads between the count and the drop. A guard that has ended is not started again.
+**What remains.** Other processes can take the threads between the count and the drop. The guard now answers most writebacks instead, and one that ends is replaced.
 
 **Test.** `TestAvailableThreadsFollowTheTightestLimit` covers only the count. The tester's script showed the crash before the fix, and passed after it.

@@ -14,6 +14,8 @@
 
 **What remains.** A kill of both processes at once, as of a whole cgroup, and a mount that can neither find nor mount fusectl. `fuse_abort_conn` has four callers: a write to fusectl and `umount -f`, which need a living process, and the last release of the device and of the superblock, which the blocked thread and its callers prevent. A cloned device would free only the notifications that wait for a request that has been read.
 
+Linux 7.3 ends an invalidation on SIGKILL, as its stack traces show, and the guard now blocks far fewer. No way was found to make the kernel write to `abort` for two dead processes: that file supports neither `splice` nor AIO.
+
 **Cost.** One idle process for each mount.
 
 **Test.** `TestMountThatIsKilledInAnInvalidationExits`. `TestMountWithoutGuardExits` is the expected failure.

@@ -18,6 +18,8 @@
 - The hidden inodes are looked up at the start, and pinned by a fanotify mark. A later lookup could wait for the root directory's lock, and a descriptor would prevent the unmount.
 - The descriptors are on a private copy of the mount, or `umount` would give `EBUSY` just after a program's exit.
 
+**A killed mount.** The end of the connection completes the `SETATTR` without an error. So a socket's queue holds a descriptor of the second file while the barrier is active. The guard takes it, holds the flusher's request back, and serves the requests that set the error. If the guard is killed too, or after `umount -f`, nothing can set it. The first version had [further bugs](t410-sync-barrier-regressions.md).
+
 **Cost.** About 20 local requests at the first writable mapping and at each writeback. The kernel's periodic writeback now commits the stores too. While the machine has many dirty pages, the flusher repeats the writeback without a pause, so the mount delays those replies by up to 0.2 s.
 
 **Tests.** `syncfs_test.go` in `fs/mount`, and the script `syncfs_skips_mapped_stores`.

@@ -18,4 +18,4 @@
 - A mount reads its own written pages once more, to learn their fingerprints.
 - The mount counts as a stacked filesystem, so only one overlayfs fits on top.
 - `mmap` no longer drops pages, so the first-fault claim of a shared lock misses a page that another mapping has read since that lock.
-- `syncfs` and `sync_file_range` on the mount do not reach the second connection.
+- `sync_file_range` on the mount does not reach the second connection, and `syncfs` needs [a barrier](../bugs/u8-syncfs-skips-stores.md).

@@ -466,3 +466,5 @@ The soak is unchanged, and [misses the last](snapshot-access.md#the-soak).
 `TestSubscriberWithOnlyLateGrantsBlocksNoWriter` and `TestWaitForAGrantFailsIfEachEndsBeforeItArrives` need grants that end before they arrive. An ordinary client now gets usable ones at their delay, so their subscriber is a read-only client. Their delays and assertions are unchanged. `long_delay_hangs_calls.py` now also requires that each call succeeds. Not reviewed.
 
 `TestRecursiveCopy/*/update` and `resumed` now give the entries of their simulated interruption the marker of an incomplete copy. `resumed` had expected `--update` to set the immutable flag of an unmarked file that is not older, which it may not change, and now expects that path to fail. Not reviewed.
+
+The tests of a stopped mount in `stop_test.go` allowed its dirty pages to stay cached, and now require that none does. `TestSyncfsCommitsMappedStores` lost its marker, and keeps its mapping in a child process. Not reviewed.

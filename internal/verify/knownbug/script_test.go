@@ -27,11 +27,9 @@ var bugIDs = map[string]string{
 // intermittentBugIDs has the scripts of the same kind whose bug does not show in every run.
 var intermittentBugIDs = map[string]string{
 	// A call or a signal must fall into an interval that the script does not control.
-	"munmap_leaves_remote_mapping_stale":                "T57",
-	"stopped_mount_stale_mapping DIRTY_PAGE_COUNT=8192": "K15",
-	"killed_mount_shortens_committed_write":             "K13",
-	"closed_gate_kill_gives_eperm":                      "T232",
-	"remote_truncation_interrupts_splice":               "N36",
+	"munmap_leaves_remote_mapping_stale":  "T57",
+	"closed_gate_kill_gives_eperm":        "T232",
+	"remote_truncation_interrupts_splice": "N36",
 	// The calls are random, and the bug has shown in one run.
 	"conversion_charges_other_project": "U36",
 	// The load saturates a process only if the machine is slow or busy enough.
@@ -39,6 +37,9 @@ var intermittentBugIDs = map[string]string{
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
 var fixedBugIDs = map[string]string{
+	"stopped_mount_stale_mapping DIRTY_PAGE_COUNT=8192": "K15",
+	"killed_mount_shortens_committed_write":             "K13",
+
 	"open_files_stall_mount":                          "U6",
 	"closed_file_refuses_flock":                       "U50",
 	"clone_credential_writes_original":                "T242",
