@@ -401,6 +401,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t420-former-parent-blocks-move](bugs/t420-former-parent-blocks-move.md) | T420: the former parent of a moved bind mount gave `EINTR` for 30 s |  |
 | [t421-largest-time-becomes-smallest](bugs/t421-largest-time-becomes-smallest.md) | T421: a time of 2^63 - 1 seconds was stored as the year 1677 |  |
 | [t422-access-ignores-immutable-flag](bugs/t422-access-ignores-immutable-flag.md) | T422: `access` granted `W_OK` of an immutable inode |  |
+| [u10-failures-on-older-kernels](bugs/u10-failures-on-older-kernels.md) | U10: the mount's tests failed on Linux 6.12 and 6.1 |  |
 | [t239-revoked-mount-reads-snapshot](bugs/t239-revoked-mount-reads-snapshot.md) | T239: a revoked mount kept serving an open snapshot file |  |
 | [t240-go-client-listings](bugs/t240-go-client-listings.md) | T240: two wrong answers in the listings of the Go client |  |
 | [t241-recovery-creates-snapshot-again](bugs/t241-recovery-creates-snapshot-again.md) | T241: after `node recover`, an acknowledged snapshot had later contents |  |

@@ -468,3 +468,10 @@ The soak is unchanged, and [misses the last](snapshot-access.md#the-soak).
 `TestRecursiveCopy/*/update` and `resumed` now give the entries of their simulated interruption the marker of an incomplete copy. `resumed` had expected `--update` to set the immutable flag of an unmarked file that is not older, which it may not change, and now expects that path to fail. Not reviewed.
 
 The tests of a stopped mount in `stop_test.go` allowed its dirty pages to stay cached, and now require that none does. `TestSyncfsCommitsMappedStores` lost its marker, and keeps its mapping in a child process. Not reviewed.
+
+## For Linux 6.12, unreviewed
+
+| Change | Reason |
+|---|---|
+| `killDuringInvalidation` starts a readahead, and repeats its invalidation every 100 ms | A splice locks no page on that kernel, so the set-up failed. The checks are unchanged. |
+| `TestPageReadAfterATruncationDoesNotWaitForAReturnedWrite` is skipped if its splice has no cached page | Its order cannot occur on such a kernel |
