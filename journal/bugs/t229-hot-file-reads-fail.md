@@ -27,6 +27,8 @@ Each failed read was traced: its calls, their times and their errors. Each row i
 | A read counts both | 1 | 14,682 | 2.06 | A late notice caused a suspicion, which withdrew the fetches from the queue. Others waited for a route, whose request shared no progress. |
 | One notice may be missing, and a read outlasts a suspicion. Any long handshake of a client restarts the timeouts of all its calls. The recent wait is the estimate for every new connection, so the client opens no optional one, and decodes only if that is faster. | 0 | 12,382 | 1.39 | None |
 
+Two later runs had no error either, with 10,827 and 11,511 handshakes.
+
 Queued connections do not count among the 512 anonymous ones, because the limit would close them or leave them in the kernel's backlog without a notice. They have a limit of their own, and hold only their ClientHello. A node's timeout of 10 s now applies to each step of a handshake.
 
 **Rejected.** TLS resumption does not help a client's first connection to a node, and these were most of them.
