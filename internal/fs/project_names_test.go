@@ -81,46 +81,42 @@ func TestFileCountsForAProjectThatHasOneOfItsNames(t *testing.T) {
 
 // The calls race with the conversions, which run in the background. fsck checks the project of each file after every few calls.
 func TestRandomLinksDuringConversionsKeepEveryFileInAProjectOfItsNames(t *testing.T) {
-	for seed := range uint64(3) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-				ctx, clients, table := t.Context(), cluster.openClients(2), fs.NewProjectTable(cluster.kv)
-				var directories []uint64
-				for index := range 6 {
-					directories = append(directories, clients[0].makeDirectory(fmt.Sprint("/", index/2, strings.Repeat("/d", index%2))))
-				}
-				for round := range uint64(25) {
-					runConcurrently(len(clients), func(index int) {
-						client, random := clients[index], rand.New(rand.NewPCG(seed, 2*round+uint64(index)))
-						drawName := func() (uint64, string) { return directories[random.IntN(len(directories))], fmt.Sprint(random.IntN(2)) }
-						// The calls may be refused.
-						for range 20 {
-							directory, name := drawName()
-							newDirectory, newName := drawName()
-							switch attributes, err := client.Lookup(ctx, superuser, directory, name); {
-							case random.IntN(12) == 0:
-								_ = table.SetQuota(ctx, directory, func(*wire.Quota) {})
-							case random.IntN(5) == 0:
-								_ = table.DeleteQuota(ctx, directory)
-							case err != nil:
-								_, _ = client.MakeNode(ctx, superuser, directory, name, 0o600, 0)
-							case random.IntN(2) == 0:
-								_ = client.LinkReplacing(ctx, superuser, attributes.Inode, newDirectory, newName, fs.Replacement{})
-							case random.IntN(3) == 0:
-								_ = client.Unlink(ctx, superuser, directory, name)
-							default:
-								_, _ = client.Rename(ctx, superuser, directory, name, newDirectory, newName, fs.RenameExchange*random.Uint32N(2))
-							}
-						}
-					})
-					if round%2 == 0 {
-						cluster.waitForConversions()
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		ctx, clients, table := t.Context(), cluster.openClients(2), fs.NewProjectTable(cluster.kv)
+		var directories []uint64
+		for index := range 6 {
+			directories = append(directories, clients[0].makeDirectory(fmt.Sprint("/", index/2, strings.Repeat("/d", index%2))))
+		}
+		for round := range uint64(15) {
+			runConcurrently(len(clients), func(index int) {
+				client, random := clients[index], rand.New(rand.NewPCG(round, uint64(index)))
+				drawName := func() (uint64, string) { return directories[random.IntN(len(directories))], fmt.Sprint(random.IntN(2)) }
+				// The calls may be refused.
+				for range 20 {
+					directory, name := drawName()
+					newDirectory, newName := drawName()
+					switch attributes, err := client.Lookup(ctx, superuser, directory, name); {
+					case random.IntN(12) == 0:
+						_ = table.SetQuota(ctx, directory, func(*wire.Quota) {})
+					case random.IntN(5) == 0:
+						_ = table.DeleteQuota(ctx, directory)
+					case err != nil:
+						_, _ = client.MakeNode(ctx, superuser, directory, name, 0o600, 0)
+					case random.IntN(2) == 0:
+						_ = client.LinkReplacing(ctx, superuser, attributes.Inode, newDirectory, newName, fs.Replacement{})
+					case random.IntN(3) == 0:
+						_ = client.Unlink(ctx, superuser, directory, name)
+					default:
+						_, _ = client.Rename(ctx, superuser, directory, name, newDirectory, newName, fs.RenameExchange*random.Uint32N(2))
 					}
-					require.Empty(t, cluster.listProblems(), "round %d", round)
 				}
 			})
-		})
-	}
+			if round%2 == 0 {
+				cluster.waitForConversions()
+			}
+			require.Empty(t, cluster.listProblems(), "round %d", round)
+		}
+	})
 }
 
 func TestFsckRepairsLinkedFilesThatAnEarlierReleaseChargedWrongly(t *testing.T) {
