@@ -22,11 +22,16 @@ An outage both delays a read and makes the mount expire the read's pinned buffer
 
 ## Ring reads across an expiry
 
-Such a read now gives `EIO` instead of losing its bytes. That needs an expiry of writable pages on this mount during the request, and a matching entry whose buffer is in a shared mapping, in a ring of the process or in its `io_submit` (`checkSubmittedBuffers`). A read through overlayfs fails likewise. The search runs only around a missed renewal or an expiry, or after a read of over 1 s. `TestRingReadFailsOnlyIfItMayFillADroppedPage` shows it.
+Two attempts searched the entries of the process's rings, only around a missed renewal or an expiry. Both were removed, because nothing proves that the true entry is still there.
 
-**A failed attempt (T405).** The first version delivered the read if all matching entries named one buffer. An independent test reused the true entry while an idle ring held that of a completed read, and the mount overwrote synced bytes of that mapping. Nothing proves that the true entry is still there, so the delivery was removed. The same case can now give a needless `EIO`. `TestCompletedRingEntryGetsNoStore` shows that it stores nothing.
+| Attempt | Result |
+|---|---|
+| Deliver the read if all matching entries name one buffer | It passed the test of N16. An independent test then reused the true entry while an idle ring held that of a completed read, and the mount overwrote synced bytes of that mapping (T405). `TestCompletedRingEntryGetsNoStore` shows that case. |
+| Give `EIO` if a matching entry names a shared mapping and an expiry overlaps the request | It stores nothing, but the same stale entry would fail a healthy read. A drop before the request arrives was still silent. |
 
-**Still open:** `O_DIRECT` reads of snapshots and of other filesystems, reused entries, and an unidentified buffer that is on another mount or is dropped before the request is read. `TestRingReadIntoMappingSurvivesAnExpiry` is an expected failure. A delivery of the reads of snapshots was written, but its test did not finish, and it was not kept. A prototype on a small FUSE server recovered such bytes:
+A delivery of the `O_DIRECT` reads of snapshots needs no guess. It was written, but its test did not finish, and it was not kept.
+
+**Still open:** io_uring, those AIO calls, reads of snapshots or through overlayfs, and `O_DIRECT` reads of another filesystem. `TestRingReadIntoMappingSurvivesAnExpiry` is an expected failure. A prototype on a small FUSE server recovered such bytes:
 
 1. It held the writeback of the first page of an invalidation, which has then unmapped its whole range.
 2. `POSIX_FADV_DONTNEED` evicted the pages without another reference.

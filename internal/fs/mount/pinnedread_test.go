@@ -1,16 +1,13 @@
 package mount_test
 
 import (
-	"bytes"
 	"fmt"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
@@ -34,12 +31,8 @@ func TestAIOReadIntoMappingSurvivesAnExpiry(t *testing.T) {
 	require.Equal(t, "!", readAcrossExpiry(t, runAIO))
 }
 
-// The drop precedes the arrival of the request.
 func TestRingReadIntoMappingSurvivesAnExpiry(t *testing.T) {
-	stored := readAcrossExpiry(t, func(t *testing.T, request asyncRequest) int {
-		runIOURing(t, request) // Another expiry can fail it.
-		return len(request.data)
-	})
+	stored := readAcrossExpiry(t, runIOURing)
 	knownbug.ExpectFailure(t, "N16", func() error {
 		if stored != "!" {
 			return fmt.Errorf("the file has %q after the read and msync", stored)
@@ -65,41 +58,4 @@ func TestCompletedRingEntryGetsNoStore(t *testing.T) {
 	release()
 	file.calls.Wait()
 	require.Equal(t, "S", string(readAt(t, file.descriptor, 1, 0)))
-}
-
-// N16
-func TestRingReadFailsOnlyIfItMayFillADroppedPage(t *testing.T) {
-	requireWritableMappings(t)
-	file := startRemoteFile(t)
-	file.write(t, []byte("old"), 0)
-	_, mapping := mapForWriting(t, file.path, len("old"))
-	requireMapped(t, []byte("old"), mapping)
-	expireCaches := func() {
-		for _, cache := range file.mount.GetFileSystem().ListCaches(file.writer.GetInode()) {
-			cache.Expire()
-		}
-	}
-	// readTwice returns the result of a read into second, during which the pages are dropped.
-	readTwice := func(name string, first, second []byte) (result int) {
-		writer, _, err := openFileSystem(t, file.cluster).OpenPath(t.Context(), fs.Credentials{}, "/file"+name, unix.O_WRONLY|unix.O_CREAT, 0o644)
-		require.NoError(t, err)
-		writeInput := func() {
-			require.NoError(t, writer.Write(t.Context(), fs.Credentials{}, bytes.NewReader(bytes.Repeat([]byte("!"), mebibyte)), 0, mebibyte))
-		}
-		writeInput()
-		ring, input := openRing(t), openFile(t, file.path+name, unix.O_RDONLY|unix.O_DIRECT)
-		defer ring.close()
-		require.Equal(t, 1, ring.runRequest(t, asyncRequest{descriptor: input, data: first}))
-		writeInput()
-		fetch, allowFetches := file.blockFetches()
-		var reader sync.WaitGroup
-		reader.Go(func() { result = ring.runRequest(t, asyncRequest{descriptor: input, data: second}) })
-		fetch.wait(t, "fetch of the read")
-		expireCaches()
-		allowFetches()
-		reader.Wait()
-		return result
-	}
-	require.Equal(t, 1, readTwice(".private", make([]byte, 1), make([]byte, 1)))
-	require.Equal(t, -int(unix.EIO), readTwice(".mapped", mapping[:1], mapping[1:2]))
 }

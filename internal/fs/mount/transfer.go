@@ -2,8 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -13,9 +11,6 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
 )
-
-// slowReadDuration is the duration of a read after which another mount of the machine may be in the same outage.
-const slowReadDuration = time.Second
 
 func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
 	var length int
@@ -36,7 +31,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 }
 
 func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (length int, err error) {
-	startTime, request := time.Now(), s.newRequest(&input.InHeader, handle, input.Offset, len(destination))
+	request := s.newRequest(&input.InHeader, handle, input.Offset, len(destination))
 	request.FileFlags = input.Flags
 	read, err := s.transfers.BeginRead(handle.transfers, request, input.LockOwner)
 	if err != nil {
@@ -62,11 +57,11 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 	}); err != nil {
 		return 0, err
 	}
-	return length, s.deliverRead(ctx, handle, request, destination[:length], copies, startTime)
+	return length, s.deliverRead(ctx, handle, request, destination[:length], copies)
 }
 
-// deliverRead precedes the reply data to the direct read request, which arrived at startTime. A program may use those bytes through a mapping or a splice next.
-func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request caller.Request, data []byte, copies *buffer.DeferredCopies, startTime time.Time) error {
+// deliverRead precedes the reply data to the direct read request. A program may use those bytes through a mapping or a splice next.
+func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request caller.Request, data []byte, copies *buffer.DeferredCopies) error {
 	if len(data) == 0 {
 		return nil
 	}
@@ -81,12 +76,7 @@ func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request ca
 		return nil
 	}
 	copies.Apply()
-	// The search of rings is slow, and relies on entries that the program can reuse.
-	err := s.inspector.DeliverRead(request, data, s.mappings.MayDropPinnedPages() || time.Since(startTime) > slowReadDuration)
-	if errors.Is(err, caller.ErrUnknownBuffer) && !s.mappings.HasDroppedPinnedPages(startTime) {
-		return nil
-	}
-	return err
+	return s.inspector.DeliverRead(request, data)
 }
 
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {

@@ -17,9 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ErrUnknownBuffer reports a read that probably fills a shared mapping, and that DeliverRead cannot identify.
-var ErrUnknownBuffer = errors.New("the buffer of a read into a shared mapping cannot be identified")
-
 // maxDeliveryCount bounds the stores to one page, each of which loses only a race of a few instructions.
 const maxDeliveryCount = 100
 
@@ -106,89 +103,37 @@ func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error
 	}), err
 }
 
-// DeliverRead stores data, the reply to request, in the buffer of the read that has made request, if that buffer is a shared mapping.
-// It finds a blocked read call or a plain AIO read. With searchesRings, any other such submission gives ErrUnknownBuffer.
-// It can block in a page fault on a file of the mount.
-func (i *Inspector) DeliverRead(request Request, data []byte, searchesRings bool) error {
+// DeliverRead stores data, the reply to request, in the buffer of the blocked read call or AIO read that has made
+// request, if that buffer is a shared mapping. It can block in a page fault on a file of the mount.
+func (i *Inspector) DeliverRead(request Request, data []byte) error {
 	blockedCall, err := i.readSystemCall(request.ThreadID)
 	if err != nil {
 		return ignoreNotInspectable(err)
 	}
-	buffer, err := i.findBlockedBuffer(request, blockedCall)
-	isAsynchronous := blockedCall.isWorker || blockedCall.number == unix.SYS_IO_URING_ENTER || blockedCall.number == unix.SYS_IO_SUBMIT
-	if errors.Is(err, ErrNotInspectable) && searchesRings && isAsynchronous {
-		err = i.checkSubmittedBuffers(request, blockedCall)
-	}
-	if err != nil || buffer == nil {
+	arguments, err := decodeRead(request, blockedCall)
+	if err != nil || arguments.isWrite {
 		return ignoreNotInspectable(err)
 	}
-	return runWithoutDescriptors(func() error { return storeSegments(request.ThreadID, sliceSegments(buffer, 0, len(data)), data) })
-}
-
-// findBlockedBuffer returns the part of the buffer of blockedCall that request fills, or nil if that is no shared mapping.
-func (i *Inspector) findBlockedBuffer(request Request, blockedCall systemCall) ([]unix.RemoteIovec, error) {
-	arguments, err := decodeRead(request, blockedCall)
-	if err != nil {
-		return nil, err
-	}
-	if arguments.isWrite {
-		return nil, newUnrelatedCallError(request.ThreadID, "direction")
-	}
 	if isMapped, err := hasMappedSegment(request.ThreadID, arguments.segments); err != nil {
-		return nil, classifyError("the mappings of a reader", err)
+		return ignoreNotInspectable(classifyError("the mappings of a reader", err))
 	} else if !isMapped {
-		return nil, nil
+		return nil
 	}
 	offset, err := arguments.readOffset(request.ThreadID)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = verifyFile(request, arguments.descriptor)
 	}
-	position, length := request.Offset-offset, sumLengths(arguments.segments)
-	if position < 0 || position+int64(request.Length) > length {
-		return nil, newUnrelatedCallError(request.ThreadID, "offset")
+	position := request.Offset - offset
+	if err != nil || position < 0 || position+int64(request.Length) > sumLengths(arguments.segments) {
+		return ignoreNotInspectable(err)
 	}
-	if err := verifyFile(request, arguments.descriptor); errors.Is(err, ErrNotInspectable) {
-		return nil, ErrUnknownBuffer // overlayfs forwards the read of another file.
-	} else if err != nil {
-		return nil, err
-	}
-	hasRequestLength := i.limits.getRequestLength(arguments.segments, position, length) == request.Length
+	hasRequestLength := i.limits.getRequestLength(arguments.segments, position, sumLengths(arguments.segments)) == request.Length
 	if (!hasRequestLength || blockedCall.number == unix.SYS_IO_SUBMIT) && hasRing(request.ThreadID) {
-		return nil, fmt.Errorf("%w: a ring may have made the request on the return path of a call", ErrNotInspectable)
+		return nil // A ring may have made the request on the return path of that call.
 	}
-	return sliceSegments(arguments.segments, position, request.Length), nil
-}
-
-// checkSubmittedBuffers returns ErrUnknownBuffer if a read into a shared mapping matches request, in blockedCall or in a ring of the process.
-// No store may follow: the program can have reused the true entry, and a ring keeps those of completed reads.
-func (i *Inspector) checkSubmittedBuffers(request Request, blockedCall systemCall) error {
-	submissions, err := listRingSubmissions(request.ThreadID)
-	if err == nil && blockedCall.number == unix.SYS_IO_SUBMIT {
-		var reads []submission
-		reads, err = listAIOSubmissions(request.ThreadID, blockedCall, false)
-		submissions = append(submissions, reads...)
-	}
-	if err != nil {
-		return err
-	}
-	var matches []match
-	for _, candidate := range slices.DeleteFunc(submissions, func(candidate submission) bool { return candidate.isWrite }) {
-		if matches, err = i.appendMatches(matches, request, candidate); ignoreNotInspectable(err) != nil {
-			return err
-		}
-	}
-	var segments []unix.RemoteIovec
-	for _, found := range matches {
-		segments = append(segments, sliceSegments(found.segments, found.position, request.Length)...)
-	}
-	isMapped, err := hasMappedSegment(request.ThreadID, segments)
-	if err != nil {
-		return classifyError("the mappings of a reader", err)
-	}
-	if isMapped {
-		return ErrUnknownBuffer
-	}
-	return nil
+	return runWithoutDescriptors(func() error {
+		return storeSegments(request.ThreadID, sliceSegments(arguments.segments, position, len(data)), data)
+	})
 }
 
 // decodeRead is decodeTransfer that also finds the read of an io_submit that contains request.

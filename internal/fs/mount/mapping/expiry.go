@@ -31,8 +31,6 @@ type expiryState struct {
 	expiryCount int
 	// runningExpiryCount needs no mutex.
 	runningExpiryCount atomic.Int32
-	// lastExpiry is the end of the last expiry of pages. It needs no mutex.
-	lastExpiry progressTime
 	// grantEnd is the expiry of the subscription, which watchFiles has first seen at grantTime.
 	grantEnd, grantTime clock.Instant
 	// These report what watchFiles has started since grantTime.
@@ -66,7 +64,6 @@ func (f *mappedFile) Expire() {
 	defer holdCount(&f.server.dropCount)()
 	defer holdCount(&f.runningExpiryCount)()
 	f.recordDropRisk()
-	defer f.lastExpiry.recordProgress()
 	f.coverSize(unboundedSize)
 	sequence := f.dropAllPages()
 	f.server.startStep(func(ctx context.Context) { f.discardCopies(ctx, sequence, selectEveryBlock) })

@@ -107,7 +107,7 @@ func (f *mappedFile) delayUnlocks(committed <-chan struct{}) {
 
 // waitForHandedOverWritebacks precedes each unlock. The guard answers writebacks around a missed renewal, also those that are in service.
 func (s *Server) waitForHandedOverWritebacks() {
-	if s.connection.WaitForHandover(); !s.MayDropPinnedPages() {
+	if s.connection.WaitForHandover(); !s.mayHaveDroppedStores() {
 		return
 	}
 	for _, file := range s.listWatchedFiles() {
