@@ -120,12 +120,12 @@ func (s *session) buildHeartbeat(sessionID uint64, observedEpoch int64, table *o
 }
 
 // endSession ends sessionID if condition holds for its heartbeat key. condition
-// must imply that the key exists, which makes a repetition harmless.
-func endSession(ctx context.Context, client *kvclient.Client, sessionID uint64, condition *wire.Condition) error {
+// must imply that the key exists, which makes a repetition harmless. fields are those of the schema.EndedSessionKey.
+func endSession(ctx context.Context, client *kvclient.Client, sessionID uint64, condition *wire.Condition, fields ...int64) error {
 	group := schema.GetSessionGroup(sessionID)
 	_, err := client.CommitIdempotent(ctx,
 		kvclient.Delete(group, schema.HeartbeatKey(sessionID)).WithConditions(condition),
-		kvclient.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{}).WithMark())
+		kvclient.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{Fields: fields}).WithMark())
 	return err
 }
 

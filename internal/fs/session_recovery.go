@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
@@ -36,7 +37,8 @@ func (t *SessionTable) EndAllSessions(ctx context.Context) error {
 		if err := t.raiseRecoveryEpoch(ctx); err != nil {
 			return err
 		}
-		if err := kvclient.IgnoreConditionError(endSession(ctx, client, sessionID, kvclient.Exists())); err != nil {
+		fields := []int64{schema.EndedSessionFieldWasLive: 1}
+		if err := kvclient.IgnoreConditionError(endSession(ctx, client, sessionID, kvclient.Exists(), fields...)); err != nil {
 			return err
 		}
 	}
@@ -51,6 +53,15 @@ func (t *SessionTable) raiseRecoveryEpoch(ctx context.Context) error {
 		_, err = t.transactor.kv.CommitIdempotent(ctx, kvclient.Update(schema.EpochGroup, schema.EpochKey(), kvclient.RaiseField(schema.EpochFieldRecovery, recoveryEpoch)).WithMark())
 	}
 	return err
+}
+
+// WaitForSubscriptions precedes the removal of a session whose schema.EndedSessionKey has the value ended.
+// A client relies on its subscriber keys for minSessionLifetime after a heartbeat, and only an expiry comes later than that.
+func WaitForSubscriptions(ctx context.Context, ended *wire.Value) error {
+	if ended.GetField(schema.EndedSessionFieldWasLive) != 0 {
+		clock.Sleep(ctx, schema.SessionTimeoutEpochs*time.Second)
+	}
+	return ctx.Err()
 }
 
 // listSessions returns the sessions that have a key with prefix, which is schema.HeartbeatPrefix or schema.EndedSessionPrefix.

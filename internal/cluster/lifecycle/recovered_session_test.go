@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/fsck"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -154,5 +155,28 @@ func TestEndOfAllSessionsKeepsOpenFilesUntilTheirClientsHavePinnedThem(t *testin
 		stat, err := client.KV.Get(ctx, pinned.GetInode(), schema.StatKey())
 		require.NoError(t, err)
 		require.Nil(t, stat)
+	})
+}
+
+func TestEndOfAllSessionsKeepsTheKeysOfASubscriptionForItsLifetime(t *testing.T) {
+	runWithConfig(t, testcluster.Config{RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		ctx, client := t.Context(), f.NewClient()
+		inode := f.createOpenFile(f.openFileSystem(f.NewClient()), "file").GetInode()
+		time.Sleep(10 * time.Second)
+		pins, err := client.Read(ctx, kvclient.ScanKeys(inode, schema.PinPrefix(), wire.GetPrefixEnd(schema.PinPrefix()), 1))
+		require.NoError(t, err)
+		require.Len(t, pins[0].Rows, 1)
+		// A subscriber key is deleted together with its pin.
+		hasPin := func() bool {
+			pin, err := client.Get(ctx, inode, pins[0].Rows[0].Key)
+			require.NoError(t, err)
+			return pin != nil
+		}
+		startTime := time.Now()
+		require.NoError(t, fs.NewSessionTable(client).EndAllSessions(ctx))
+		time.Sleep(time.Until(startTime.Add(9 * time.Second)))
+		require.True(t, hasPin())
+		time.Sleep(10 * time.Second)
+		require.False(t, hasPin())
 	})
 }

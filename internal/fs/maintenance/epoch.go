@@ -185,7 +185,10 @@ func (m *SessionMonitor) newRemovalHandler() *handler {
 		matchRow: func(row *wire.Row) (subject, bool) {
 			return subject{inode: schema.ParseTrailingID(row.Key)}, isEndedSessionRow(row)
 		},
-		handleRows: func(ctx context.Context, sessionID uint64, _ []*wire.Row) error {
+		handleRows: func(ctx context.Context, sessionID uint64, rows []*wire.Row) error {
+			if err := fs.WaitForSubscriptions(ctx, rows[0].Value); err != nil {
+				return err
+			}
 			return m.sessions.RemoveEndedSession(ctx, sessionID)
 		},
 	}

@@ -100,6 +100,9 @@ func PinIndexKey(sessionID, inode uint64) []byte {
 	return binary.BigEndian.AppendUint64(PinIndexPrefix(sessionID), inode)
 }
 
+// EndedSessionFieldWasLive is 1 if a recovery has ended the session, whose client may still rely on its subscriber keys.
+const EndedSessionFieldWasLive = 0
+
 // EndedSessionPrefix returns the prefix of every EndedSessionKey.
 func EndedSessionPrefix() []byte { return []byte{'x'} }
 

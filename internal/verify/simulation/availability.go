@@ -28,16 +28,14 @@ type availability struct {
 	// generalFaultCount counts the active faults that can stop any link or process.
 	generalFaultCount int
 	lastFullDiskTime  time.Time
-	// hasEndedSession is set once a workload has tried to end the session of another client.
-	hasEndedSession bool
+	// endingSessionCount counts the commits in progress that end the live session of another client, and sessionEndTime is when the last returned.
+	endingSessionCount int
+	sessionEndTime     time.Time
 }
 
 // monitorOutages updates client.lastOutageTime until ctx ends.
 func (s *simulation) monitorOutages(ctx context.Context) {
 	for clock.Sleep(ctx, outageCheckInterval) {
-		if s.faults.fullUsages != nil {
-			s.availability.lastFullDiskTime = time.Now()
-		}
 		workingNames := s.inspectNodes()
 		for _, c := range s.clients {
 			if s.availability.generalFaultCount > 0 || s.isPaused(c.process) || !s.hasEveryMajority(c, workingNames) {
@@ -105,9 +103,13 @@ func (s *simulation) hasEveryMajority(c *client, workingNames map[uint64]string)
 	return true
 }
 
+func (s *simulation) hasEndedSessionSince(startTime time.Time) bool {
+	return s.availability.endingSessionCount > 0 || s.availability.sessionEndTime.After(startTime)
+}
+
 // mayLoseSession reports whether c has had an outage at any time, or another cause for the end of its session.
 func (s *simulation) mayLoseSession(c *client) bool {
-	return !c.lastOutageTime.IsZero() || s.availability.hasEndedSession || s.scenario.CallTimeout < kvclient.DefaultTimeout
+	return !c.lastOutageTime.IsZero() || s.hasEndedSessionSince(time.Time{}) || s.scenario.CallTimeout < kvclient.DefaultTimeout
 }
 
 // checkError is checkCallError for a sequence of calls, of which the failed one began within two timeouts.

@@ -111,5 +111,5 @@ var fullDiskFault = faultKind{"fill-disks", func(f *faultInjector) {
 			s.recordEvent("fault: the disk of node%d has %d bytes available", index, availableBytes)
 			f.fullUsages[index] = &vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: availableBytes, UsedBytes: totalBytes - availableBytes}
 		}
-	}, func() { f.fullUsages = nil })
+	}, func() { f.fullUsages, s.availability.lastFullDiskTime = nil, time.Now() })
 }}

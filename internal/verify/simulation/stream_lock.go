@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"syscall"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -19,7 +20,7 @@ func (w *streamWorkload) takeOverLock(c *client, target *stream) {
 	if c == target.writer || !w.scenario.permitsErrors() {
 		return
 	}
-	if w.availability.hasEndedSession = true; c.endPinningSession(target.inode) != nil {
+	if w.endPinningSession(c, target.inode) != nil {
 		return
 	}
 	file, _, err := c.fileSystem.OpenFile(c.ctx, superuser, target.inode, syscall.O_RDONLY)
@@ -36,13 +37,18 @@ func (w *streamWorkload) takeOverLock(c *client, target *stream) {
 }
 
 // endPinningSession commits what maintenance does for a session without heartbeats, for the first one that has pinned inode.
-func (c *client) endPinningSession(inode uint64) error {
+func (s *simulation) endPinningSession(c *client, inode uint64) error {
 	results, err := c.KV.Read(c.ctx, kvclient.ScanKeys(inode, schema.PinKey(0), schema.PinKey(math.MaxUint64), 1))
 	if err != nil || len(results[0].Rows) == 0 {
 		return err
 	}
 	sessionID := schema.ParseTrailingID(results[0].Rows[0].Key)
 	group := schema.GetSessionGroup(sessionID)
+	s.availability.endingSessionCount++
+	defer func() {
+		s.availability.endingSessionCount--
+		s.availability.sessionEndTime = time.Now()
+	}()
 	_, err = c.KV.CommitIdempotent(c.ctx,
 		kvclient.Delete(group, schema.HeartbeatKey(sessionID)).WithConditions(kvclient.Exists()),
 		kvclient.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{}).WithMark())
