@@ -6,40 +6,41 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 
 | Kind | ID | Left to try |
 |---|---|---|
-| Loss | U51 | The rest of U1: the observer of the write is on another mount |
-| Loss | U4 | A rename on another mount, or a marker file: a mark in the inode, or a recall of the dirty pages by remote readers. It has no expected failure. |
-| Loss | U8 | `FUSE_HAS_SYNCFS` where offered, `fuseblk`, or a hidden file with a locked dirty page |
-| Loss | N16 | io_uring and the other undelivered reads: retain the pinned pages in a pipe during the drop |
-| Loss | K9 | 1 of 627 batches of renames between two names; trace `IsRevalidating` under signals. That race has no expected failure. |
-| Stale | K15 | Hand a stopped mount's writebacks to the guard, instead of one thread for each page. One budget of threads. Parked invalidations for a stopped guard. A guard that ends is not restarted. |
-| Stale | U10 | Run all of the mount's tests on Linux 6.12 and 6.1, on a quiet machine. Both `killDuringInvalidation` tests fail in their set-up on 6.12.124. |
-| Wrong answer | K13, T232 | After SIGKILL, let the guard answer the remaining requests |
-| Wrong answer | T260, T264, T267, T268 | Repair split links; a mark for interrupted copies other than the mode; refuse to overwrite a running program |
-| Access | T238, T239, T242 | `access` in the race of T238 has no expected failure. Drop a snapshot's pages at a revocation. Give a clone its own CA. |
-| Quotas | U33 to U36 | Not worked on |
-| Space | U23, U30 | A snapshot's second copy after recoding; small files under load; a snapshot after `rm -r` |
-| Collapse | T228, T229 | T228 is not worked on. [One attempt](bugs/t229-hot-file-reads-fail.md) at T229 failed. |
-| Failed calls | K34, U40, T233 | K34's calls now fail instead of hanging, but should succeed. The election timeout stops growing at 6.4 s, so very slow disks elect nobody; that has no test. |
-| Failed calls | U7, U6, U39, U41, U50, U32, T234 to T237 | The rests of T234, T236 and T237 have no expected failure |
-| Failed calls | T26, T113, T222, T13, T102, N36, T91, T223, T44, T142, K20, T28, T204, N19 | Not worked on. By reading, the guard has widened T26 on Linux 6.12. |
-| Checks | U42 to U46, U48 | Not worked on, apart from new expected failures. No strict soak has run on these fixes. |
+| Loss | N16 | Retain the pinned pages in a pipe during the drop, and deliver `O_DIRECT` reads of snapshots. Guessing the destination from ring entries corrupted a mapping, and was reverted. |
+| Loss | U51 | The observer is another `O_RDWR` mapping, the storing mount made the write, or the writer or leader has just failed. Only the first has an expected failure. |
+| Loss | U4 | A descriptor from before the stores; a mapper that is cut off or stopped; a failed writeback |
+| Loss | U8, K13, K15 | `umount -f`, a guard that is killed or stopped too, and older kernels. Their files have the attempts. |
+| Stale | U10 | The stale byte is not reproduced. Twelve tests timed out on 6.12 beside load, about 300 did not run on 6.1, and one write gave an unexplained `EIO`. Run them on a quiet machine, then add the mapping tests on 6.12 to CI. |
+| Wrong answer | T238, U36, T422 | T238 was not attempted, and has no expected failure. T433 may have been U36. `access(W_OK)` still ignores the immutable flag for uninspectable and 32-bit callers. |
+| Space | U23, T102, T13 | Not attempted. The first two need a new disk format. |
+| Stalls | T228 | One slow node now gives up its leadership, after 7 to 13 s. Neither that nor T229's fix has run on separate machines, or with 2,000 sessions. |
+| Stalls | U41, T404, U6 | One attempt at U41 failed. An `open` waited 12 s for the flush of another mount's continuous stores. Mapped idle files are renewed without a bound, and no limit refuses `open`. |
+| Failed calls | K34, T233, T223 | `open` with a read-only credential fails from a delay of 1.4 s. Syncs of 9 s elect nobody. U6's fix widened T223 to mounts with over 8,192 open files. |
+| Failed calls | U7, U50, T26, T232, T414 | Each is narrowed. U7 needs a kernel before 6.16, and has no expected failure. |
+| Failed calls | T113, T222, N36, T91, T44, T142, K20, T28, T204, N19, T234 to T237, T473 | Not worked on. T28, T473 and the rests of T234, T236 and T237 have no expected failure. |
+| Checks | U43, U44, U46 | CI omits the concurrent test with faults, the scripts of fixed bugs, the planted bugs and Linux 6.12. The snapshot soak misses a removed pause. K14 and T26 have markers that pass either way. Tests that check a commit through a new remote `open` are weaker, because that now flushes. |
+
+## Not run on this code
+
+- The strict soaks: an hour, and 30 minutes each with cut links and with snapshots. The overload soak.
+- The concurrent test for 20 minutes with faults and without, in one run each. The history check with 36 mounts, which last ran at a410e5a1.
+- All of the defect scripts, `make known-bugs`, `make planted-bugs` and pjdfstest.
+- No independent test has aimed at the fixes of T228, T229, T233, K34, U40, T440, T453, K13, T260 to T268, T242, U32, T460 to T464, T470 to T472 and the log's scrub, or at the second fixes of quotas, mappings and the guard.
 
 ## Leads
 
-- A process that has lost a read lock on an `O_RDONLY` descriptor can still store through a new mapping (one run).
-- `forwardRecall` can remove the dependents of a newer lease; 127 faults with 35 mounts did not show it. Keeping the dependents until they expire would close it.
-- `utimensat` with 2^63 - 1 seconds stores 1677, and `access(W_OK)` succeeds on an immutable file. Both are confirmed.
-- A worker's credential can run `acl enable`. A 32-bit `chattr` may stall on the inode lock.
-- `wait nereid:/.snapshots/...` never sees its path (by reading).
-- Recognizing an undelete through bind mounts and symbolic links took three fixes. If a fourth is needed, simplify it.
-- The clone's check of an ownerless engine is skipped for a block-level copy, and a `deferred-restore` that 30da106c ignored is applied by a later upgrade (both by reading).
-- A lagging system range may roll back the epoch at a recovery. `fsck --repair` may keep the stale one of a directory's two names, and `fsck` may call a file unreadable while its last copy's node is only down.
-- SIGTERM of a mount with dirty pages took 31 to 35 s in an outage.
+- One kernel `WARNING` in `fuse_evict_inode` at 6055025f, probably when a mount and its guard were killed together during `syncfs`. It did not recur in 113 other exits.
+- A `--read-only` mount that is remounted `rw` accepts stores that `syncfs` skips (one run).
+- `flock(LOCK_NB)` took 5 s while the holder repeated `close(dup(fd))`. One of 1,100 lock handoffs gave `EAGAIN`, in a run with faults.
+- A killed mapper leaves the count of writable caches too high for good, which costs that file a round trip for each open.
+- An abandoned `write` may commit after a lock on another file has been released (by reading).
+- The script of U38 had 879 failed listings once, beside a load average of 200.
+- K9's three causes are fixed, but its last failure, 1 of 627 batches, did not recur before the fixes either. On 6.1 and 6.12, a torn name can equal another cached entry (by reading).
+- The clone's check of an ownerless engine is skipped for a block-level copy, and a `deferred-restore` that 30da106c ignored is applied by a later upgrade. A promoted clone that shares a marker directory with a restored original may supersede it (all by reading).
+- `fsck` may call a file unreadable while its last copy's node is only down.
 - With seven or more nearly full nodes, the repair of a lost one can probably still cause `ENOSPC` (by calculation). An engine that only 30da106c has opened has no recorded owner.
-- The mount's concurrent test stalls for about 1.2 s now and then, also at 30da106c. One dump suggests a cycle of a size raise, a splice's page and `followStores`.
-- Changed tests that nobody else has reviewed: the timer of `stopped_mount_stale_mapping.py`, the lists of `script_test.go`, the schedule in the simulation's snapshot seeds, and the load of `TestAppendsWaitWhileTheirBatchesAdvance`, whose first form hit the open case of U40.
-- Independent history checks found no wrong result in 1.3 million calls at 30da106c, and in 1.1 million on the fixes up to 3fc3e225.
-- Not yet checked independently: the fixes of U26, U27, U37, U38, U40, K34, T236, T241, T251, T252 and T271, and the second fix of T234, beyond one history check; the time bounds S3, S4, S20 and S23; power cuts during merges and restores; S26, S27, S33 and S34.
+- Independent history checks found no wrong result in 1.3 million calls at 30da106c, in 1.25 million at a410e5a1 with over 50 power cuts, and in 293,000 on the later fixes of mappings. Eight histories were undecided.
+- Not yet checked independently: faults while a merge is frozen; recoveries with erasure coding; mounts of ordinary users; the time bounds S3, S20 and S23; B6, B7 and B9.
 
 # The targets of version 4
 
