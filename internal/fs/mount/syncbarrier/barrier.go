@@ -77,6 +77,7 @@ type Barrier struct {
 // openedFiles describes the descriptors of an active barrier. The thread that has them closes them once released is closed.
 type openedFiles struct {
 	barrierPath, errorPath string
+	writer                 writerThread
 	released               chan struct{}
 }
 
@@ -141,13 +142,12 @@ func (b *Barrier) Activate() {
 		return
 	}
 	b.opened = opened
-	b.logFailure(errors.Join(sendDescriptor(b.sender, opened.errorPath), b.barrierFile.markDirty(opened.barrierPath)))
+	b.logFailure(errors.Join(sendDescriptor(b.sender, opened.errorPath), b.barrierFile.markDirty(opened.barrierPath, opened.writer)))
 }
 
 // openFiles opens the files through a private mount, so that they do not make the mount point busy.
-// The close of the barrier's descriptor writes its inode back, also if the process is killed. The kernel warns if it evicts a dirty inode.
 func (b *Barrier) openFiles() (*openedFiles, error) {
-	opened, result := &openedFiles{released: make(chan struct{})}, make(chan error, 2)
+	opened, result := &openedFiles{writer: make(writerThread), released: make(chan struct{})}, make(chan error, 2)
 	b.holders.Go(func() {
 		result <- fusedev.RunPooled(b.config.WrapOwnCall(func() error {
 			root, err := b.config.Connection.OpenPrivateRoot()
@@ -162,7 +162,7 @@ func (b *Barrier) openFiles() (*openedFiles, error) {
 			if err = errors.Join(barrierError, err); err == nil {
 				opened.barrierPath, opened.errorPath = fusedev.GetDescriptorPath(barrier), fusedev.GetDescriptorPath(errorFile)
 				result <- nil
-				<-opened.released
+				opened.writer.serveCalls(opened.released)
 			}
 			return err
 		}))
@@ -179,7 +179,7 @@ func (b *Barrier) syncStores() {
 		return
 	}
 	// A syncfs that begins from now on waits for another writeback.
-	markError := b.barrierFile.markDirty(opened.barrierPath)
+	markError := b.barrierFile.markDirty(opened.barrierPath, opened.writer)
 	if b.repeatCount++; time.Since(b.lastEndTime) > minPause {
 		b.repeatCount = 0
 	}

@@ -40,9 +40,32 @@ type hiddenFile struct {
 	failingThreadID    atomic.Uint32
 }
 
+// writerThread gets the calls for a thread that has an O_RDWR descriptor of a hidden file. If the process is killed, the close
+// of that descriptor follows the write that makes the inode dirty, and cleans it. The kernel warns if it evicts a dirty inode.
+type writerThread chan func()
+
+// serveCalls runs on that thread.
+func (w writerThread) serveCalls(ended <-chan struct{}) {
+	for {
+		select {
+		case call := <-w:
+			call()
+		case <-ended:
+			return
+		}
+	}
+}
+
+func (w writerThread) runCall(function func() error) error {
+	result := make(chan error, 1)
+	w <- func() { result <- function() }
+	return <-result
+}
+
 // markingAttempt orders the replies to the READ and WRITE requests of one attempt of markDirty.
 type markingAttempt struct {
-	path string
+	path   string
+	writer writerThread
 	// ctx ends with the first error, or once the size has been lowered. No reply waits from then on.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -52,10 +75,10 @@ type markingAttempt struct {
 }
 
 // markDirty makes the inode of f dirty. path leads to it without a request. The calls for one file must not overlap.
-func (f *hiddenFile) markDirty(path string) (err error) {
+func (f *hiddenFile) markDirty(path string, writer writerThread) (err error) {
 	defer f.attempt.Store(nil)
 	for range maxAttemptCount {
-		attempt := &markingAttempt{path: path, requests: make(chan func())}
+		attempt := &markingAttempt{path: path, writer: writer, requests: make(chan func())}
 		ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
 		attempt.ctx, attempt.cancel = context.WithCancelCause(ctx)
 		f.attempt.Store(attempt)
@@ -85,18 +108,18 @@ func (a *markingAttempt) lowerSizeDuringWrite() error {
 	if err := a.waitForSize(unix.AT_STATX_FORCE_SYNC, fileLength); err != nil {
 		return err
 	}
-	answerWrite := a.startCall(unix.O_WRONLY|unix.O_DIRECT, func(descriptor int) error {
+	answerWrite := a.startCall(a.writer.runCall, unix.O_WRONLY|unix.O_DIRECT, func(descriptor int) error {
 		_, err := unix.Pwrite(descriptor, make([]byte, writeLength), 0)
 		return os.NewSyscallError("pwrite", err)
 	})
-	answerFirstRead := a.startCall(unix.O_RDONLY, func(descriptor int) (err error) {
+	answerFirstRead := a.startCall(fusedev.RunPooled, unix.O_RDONLY, func(descriptor int) (err error) {
 		for ; err == nil && a.ctx.Err() == nil; sleepThread() {
 			err = readPage(descriptor, 0)
 		}
 		return err
 	})
 	answerFirstRead()
-	answerSecondRead := a.startCall(unix.O_RDONLY, func(descriptor int) error { return readPage(descriptor, 1) })
+	answerSecondRead := a.startCall(fusedev.RunPooled, unix.O_RDONLY, func(descriptor int) error { return readPage(descriptor, 1) })
 	answerWrite()
 	// An invalidation has now dropped page 0, which is locked again, and waits for page 1.
 	a.waitForRequest()
@@ -111,9 +134,9 @@ func (a *markingAttempt) lowerSizeDuringWrite() error {
 }
 
 // startCall runs function on a descriptor with flags in the background, and then is waitForRequest.
-func (a *markingAttempt) startCall(flags int, function func(descriptor int) error) (answerRequest func()) {
+func (a *markingAttempt) startCall(runOnThread func(func() error) error, flags int, function func(descriptor int) error) (answerRequest func()) {
 	a.calls.Go(func() {
-		if err := runOnFile(a.path, flags, function); err != nil {
+		if err := runOnFile(runOnThread, a.path, flags, function); err != nil {
 			a.cancel(err)
 		}
 	})
@@ -177,13 +200,19 @@ func getSize(path string, flags int) (int, error) {
 
 // setWritebackError makes the next syncfs of each open file description give EIO. path is as for markDirty.
 func (f *hiddenFile) setWritebackError(path string) error {
-	return runOnFile(path, unix.O_RDWR, func(descriptor int) error {
+	return runOnFile(fusedev.RunPooled, path, unix.O_RDWR, func(descriptor int) error {
 		f.failingThreadID.Store(uint32(unix.Gettid()))
 		defer f.failingThreadID.Store(0)
 		f.hasFailedWriteback.Store(false)
 		// The flusher can write the inode back first.
 		for range maxAttemptCount {
-			if err := f.markDirty(path); err != nil {
+			var err error
+			writer, marked := make(writerThread), make(chan struct{})
+			go func() {
+				defer close(marked)
+				err = f.markDirty(path, writer)
+			}()
+			if writer.serveCalls(marked); err != nil {
 				return err
 			}
 			if err := unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, 1); err != nil || f.hasFailedWriteback.Load() {
@@ -194,9 +223,9 @@ func (f *hiddenFile) setWritebackError(path string) error {
 	})
 }
 
-// runOnFile passes a descriptor of path to function, on a pooled thread. Only the close of one with O_RDWR writes the inode back.
-func runOnFile(path string, flags int, function func(descriptor int) error) error {
-	return fusedev.RunPooled(func() error {
+// runOnFile passes a descriptor of path to function, through runOnThread. Only the close of one with O_RDWR writes the inode back.
+func runOnFile(runOnThread func(func() error) error, path string, flags int, function func(descriptor int) error) error {
+	return runOnThread(func() error {
 		descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return fmt.Errorf("open %s: %w", path, err)
