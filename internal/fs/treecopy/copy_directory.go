@@ -51,7 +51,7 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 			return err
 		}
 	}
-	if t.isIncomplete, err = isIncompleteDirectory(ctx, t); err != nil {
+	if t.isIncomplete, err = isIncompleteDirectory(ctx, t, expected.Mode); err != nil {
 		return err
 	}
 	if isSameDirectory || c.KeepsNewer && !t.isIncomplete && !isNew {

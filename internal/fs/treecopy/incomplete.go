@@ -29,8 +29,11 @@ func (e *entry) hasIncompleteMode() bool {
 	return e.IsDirectory() && e.Mode&(syscall.S_ISVTX|0o777) == incompleteDirectoryMode
 }
 
-// isIncompleteDirectory reports whether a copy has yet to give t.existing its metadata.
-func isIncompleteDirectory(ctx context.Context, t task) (bool, error) {
+// isIncompleteDirectory reports whether a copy has yet to give t.existing its metadata, which has expectedMode.
+func isIncompleteDirectory(ctx context.Context, t task, expectedMode uint32) (bool, error) {
+	if hasIncompleteMarker(t.existing.Attributes) && t.existing.Mode == expectedMode { // Through a mount, the times follow the mode in another call.
+		return true, nil
+	}
 	if hasMode := t.existing.hasIncompleteMode(); !hasMode || t.isParentIncomplete || hasIncompleteMarker(t.existing.Attributes) {
 		return hasMode, nil
 	}

@@ -84,6 +84,11 @@ type steppedInode struct {
 }
 
 func (i steppedInode) setAttributes(ctx context.Context, changes fs.AttributeChanges) error {
+	if changes.Mode != nil { // A mount needs a separate call for the mode.
+		if err := i.parent.runStep(func() error { return i.writableInode.setAttributes(ctx, fs.AttributeChanges{Mode: changes.Mode}) }); err != nil {
+			return err
+		}
+	}
 	return i.parent.runStep(func() error { return i.writableInode.setAttributes(ctx, changes) })
 }
 
