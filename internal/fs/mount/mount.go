@@ -129,10 +129,11 @@ func startServing(server *server, handler fuse.RawFileSystem, onGuardStart func(
 	if err = errors.Join(err, barrierError, guardError); err == nil {
 		err = server.gate.Start(connection, server.sizeCaches)
 	}
-	if err == nil && server.syncBarrier != nil {
-		err = server.syncBarrier.Start(server.gate.ExemptInode)
+	// The barrier's lookups need the lock of the root directory, whose holder can be a CREATE that waits for gateStarted.
+	if close(server.gateStarted); server.syncBarrier != nil {
+		err = errors.Join(err, server.syncBarrier.Start(server.gate.ExemptInode))
 	}
-	if close(server.gateStarted); err != nil {
+	if err != nil {
 		return nil, errors.Join(err, mount.Unmount())
 	}
 	connection.DisablePolling()

@@ -57,6 +57,8 @@ type Barrier struct {
 	barrierFile, errorFile hiddenFile
 	// receiver and sender are those of openDescriptorQueue.
 	receiver, sender *os.File
+	// started is closed at the end of Start.
+	started chan struct{}
 	// holders counts the threads of openFiles.
 	holders sync.WaitGroup
 
@@ -81,13 +83,13 @@ type openedFiles struct {
 	released               chan struct{}
 }
 
-// New returns an inactive barrier. Close and Wait must follow.
+// New returns an inactive barrier. Start, Close and Wait must follow.
 func New(config Config) (*Barrier, error) {
 	receiver, sender, err := openDescriptorQueue()
 	if err != nil {
 		return nil, err
 	}
-	return &Barrier{config: config, nodeIDs: map[string]uint64{rand.Text(): barrierNodeID, rand.Text(): errorNodeID}, receiver: receiver, sender: sender}, nil
+	return &Barrier{config: config, nodeIDs: map[string]uint64{rand.Text(): barrierNodeID, rand.Text(): errorNodeID}, receiver: receiver, sender: sender, started: make(chan struct{})}, nil
 }
 
 // GetGuardFile returns the argument of NewFinisher.
@@ -101,6 +103,7 @@ func (b *Barrier) WrapHandler(next fuse.RawFileSystem) fuse.RawFileSystem {
 // Start looks the hidden files up, because a later lookup could wait for the lock of the root directory.
 // pinInode must keep the inode of descriptor cached, without preventing an unmount.
 func (b *Barrier) Start(pinInode func(descriptor int) error) error {
+	defer close(b.started)
 	defer func() {
 		// With a name, a file would be in the inotify events of the root directory.
 		for name := range b.nodeIDs {
@@ -126,6 +129,7 @@ func (b *Barrier) Activate() {
 	if b == nil {
 		return
 	}
+	<-b.started
 	b.activationMutex.Lock()
 	defer b.activationMutex.Unlock()
 	b.mutex.Lock()

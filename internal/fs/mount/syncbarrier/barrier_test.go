@@ -30,6 +30,7 @@ func TestWritebackDoesNotWaitForActivation(t *testing.T) {
 		}
 	}})
 	require.NoError(t, err)
+	close(barrier.started)
 	var activation sync.WaitGroup
 	activation.Go(barrier.Activate)
 	<-mounting
