@@ -37,12 +37,12 @@ func TestSyncfsCommitsMappedStores(t *testing.T) {
 func TestSyncfsDuringAnotherCommitsItsOwnStores(t *testing.T) {
 	file, mapping, directory := startMappedFile(t, mebibyte)
 	mapping.getInterval(mebibyte-1, 1).requireBytes(t, []byte{0})
-	mapping.storeByte(t, 0, 1)
 	committed, stored, results := newEvent(), newEvent(), make(chan error, 1)
 	file.runAfterNextCommit(t, func() {
 		committed.signal()
 		stored.wait(t, "second store")
 	})
+	mapping.storeByte(t, 0, 1)
 	go func() { results <- unix.Syncfs(directory) }()
 	committed.wait(t, "first commit")
 	mapping.storeByte(t, mebibyte-1, 2)
@@ -54,8 +54,8 @@ func TestSyncfsDuringAnotherCommitsItsOwnStores(t *testing.T) {
 
 func TestSyncfsReportsLostStores(t *testing.T) {
 	file, mapping, directory := startMappedFile(t, 1)
-	mapping.storeByte(t, 0, 1)
 	file.isolateAfterNextCommit(t)
+	mapping.storeByte(t, 0, 1)
 	require.ErrorIs(t, unix.Syncfs(directory), unix.EIO)
 }
 

@@ -109,7 +109,7 @@ func (s *simulation) hasEndedSessionSince(startTime time.Time) bool {
 
 // mayLoseSession reports whether c has had an outage at any time, or another cause for the end of its session.
 func (s *simulation) mayLoseSession(c *client) bool {
-	return !c.lastOutageTime.IsZero() || s.hasEndedSessionSince(time.Time{}) || s.scenario.CallTimeout < kvclient.DefaultTimeout
+	return s.scenario.permitsErrors() && (!c.lastOutageTime.IsZero() || s.hasEndedSessionSince(time.Time{}) || s.scenario.CallTimeout < kvclient.DefaultTimeout)
 }
 
 // checkError is checkCallError for a sequence of calls, of which the failed one began within two timeouts.
@@ -128,6 +128,8 @@ func (s *simulation) checkCallError(c *client, call any, startTime time.Time, er
 		}
 	case errno != syscall.EIO:
 		s.reportViolation("error codes", "%s: %v failed: %v", c.Name, call, err)
+	case !s.scenario.permitsErrors():
+		s.reportViolation("availability", "%s: %v failed without a fault: %v", c.Name, call, err)
 	// A failover can exceed a timeout below the default.
 	case c.ctx.Err() != nil, s.scenario.CallTimeout < kvclient.DefaultTimeout:
 	case errors.Is(err, fs.ErrSessionExpired) && s.mayLoseSession(c):
