@@ -15,7 +15,7 @@ import (
 )
 
 // FormatVersion identifies the layout of the engine's keys and of the payload files.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // formatFileName is a plain file, so that the version is checked before Pebble
 // replays or rewrites anything.
