@@ -18,7 +18,7 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 | Failed calls | K34, T233, T223 | `open` with a read-only credential fails from a delay of 1.4 s. Syncs of 9 s elect nobody. U6's fix widened T223 to mounts with over 8,192 open files. |
 | Failed calls | U7, U50, T26, T232, T414 | Each is narrowed. U7 needs a kernel before 6.16, and has no expected failure. |
 | Failed calls | T113, T222, N36, T91, T44, T142, K20, T28, T204, N19, T234 to T237, T473 | Not worked on. T28, T473 and the rests of T234, T236 and T237 have no expected failure. |
-| Checks | U43, U44, U46 | CI omits the concurrent test with faults, the scripts of fixed bugs, the planted bugs and Linux 6.12. The snapshot soak misses a removed pause. K14 and T26 have markers that pass either way. Tests that check a commit through a new remote `open` are weaker, because that now flushes. |
+| Checks | U43, U44, U46 | The simulation omits its check of cached sizes for 11 s after it ends a live session, and `TestMountWithoutGuardExits` may meet a replaced guard ([review](design/test-changes.md)). T404, T414 and the rests of U6, U8, U50, K13, T228 and T233 have no expected failure, and T415 has no test. CI omits the concurrent test with faults, the scripts of fixed bugs, the planted bugs and Linux 6.12. The snapshot soak misses a removed pause. K14 and T26 have markers that pass either way. Tests that check a commit through a new remote `open` are weaker, because that now flushes. |
 
 ## Not run on this code
 
@@ -29,7 +29,7 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 
 ## Leads
 
-- One kernel `WARNING` in `fuse_evict_inode` at 6055025f, probably when a mount and its guard were killed together during `syncfs`. It did not recur in 113 other exits.
+- One kernel `WARNING` in `fuse_evict_inode` at 6055025f, at the exit of a mount during `syncfs`. d7a976cd fixes its cause by reading, and no test forces it.
 - A `--read-only` mount that is remounted `rw` accepts stores that `syncfs` skips (one run).
 - `flock(LOCK_NB)` took 5 s while the holder repeated `close(dup(fd))`. One of 1,100 lock handoffs gave `EAGAIN`, in a run with faults.
 - A killed mapper leaves the count of writable caches too high for good, which costs that file a round trip for each open.

@@ -1,5 +1,39 @@
 # What the bug fixes cost
 
+## At 5eff448f
+
+The method is that of the next section. The virtual processors waited 15, 23 and 9 s in the runs of 30da106c, and 7, 2 and 2 s in the others, which favors the new code. In no case are all three new runs worse than all three old ones. The worst medians are those of the handoff with 8 × 4 MiB and of the 4 MiB reads.
+
+| Case | 30da106c | 5eff448f | Ratio |
+|---|---|---|---|
+| 4 KiB write, ms | 1.13, 1.27, 1.18 | 1.25, 1.16, 1.12 | 0.98 |
+| Appends/s | 18,410, 17,530, 18,580 | 17,800, 17,830, 18,640 | 0.97 |
+| Small files/s | 2,153, 1,698, 1,989 | 2,111, 2,152, 2,146 | 1.08 |
+| The same in one directory | 586, 612, 610 | 615, 658, 645 | 1.06 |
+| `stat`/s | 24,340, 22,050, 28,240 | 27,090, 28,820, 24,930 | 1.11 |
+| `ls -l`, s | 1.09, 1.2, 1.25 | 1.19, 1.26, 1.04 | 1.00 |
+| 32 KiB reads, MB/s | 435, 431, 432 | 404, 473, 468 | 1.08 |
+| 4 MiB reads, MB/s | 1,801, 1,775, 1,666 | 1,477, 1,752, 1,617 | 0.91 |
+| Skewed reads/s | 41,140, 53,040, 49,880 | 48,000, 56,720, 58,560 | 1.14 |
+| 16 writers of one file, MB/s | 553, 617, 639 | 634, 734, 698 | 1.13 |
+| Handoff, 1 × 16 KiB, GB/s | 0.0102, 0.0097, 0.0104 | 0.00979, 0.0114, 0.0118 | 1.12 |
+| 1 × 128 KiB | 0.0502, 0.048, 0.0503 | 0.0491, 0.0534, 0.0578 | 1.06 |
+| 1 × 4 MiB | 0.268, 0.265, 0.278 | 0.271, 0.298, 0.298 | 1.11 |
+| 64 × 16 KiB | 0.148, 0.145, 0.147 | 0.15, 0.159, 0.164 | 1.08 |
+| 16 × 1 MiB | 0.593, 0.398, 0.339 | 0.523, 0.617, 0.295 | 1.31 |
+| 8 × 4 MiB | 0.35, 0.658, 0.498 | 0.448, 0.336, 0.334 | 0.67 |
+| 8 × 4 MiB, CPU s/GB | 15.5, 16.1, 13.9 | 15.1, 14.5, 14.3 | 0.93 |
+
+These cases map no file, take no lock and have no quota. The costs below were measured once, on a busy machine, or follow from the design.
+
+| Case | Cost | Fix |
+|---|---|---|
+| An `open` beside another mount's continuous stores to 64 MiB | Up to 12 s | U4 |
+| A first writable mapping | 11 ms instead of 3, and two commits | U8, U51 |
+| The close of a locked file | One or two more commits. A refusal just after it takes 113 ms instead of 1. | U50 |
+| A large commit or rename into a project with a limit | Two reads and a commit, and up to 8 s if recent calls have reserved the space | U33 |
+| A write after the death of a very slow mount | Up to 21.7 s instead of 6.7 | K34 |
+
 ## At d91fcbb
 
 The speed cases ran three times each on 30da106c and d91fcbb, alternately, with 6 nodes and 4 mounts on a virtual machine with 32 AMD EPYC cores. No call failed. The ratio is of the medians. The host was noisy: the virtual processors waited 10, 20 and 206 s in the runs of 30da106c, and 29, 7 and 121 s in the others. Only the ranges of the handoff with 16 × 1 MiB do not overlap. Its loss was not traced to a fix, and the next case gained as much in two runs.

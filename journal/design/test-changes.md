@@ -469,9 +469,35 @@ The soak is unchanged, and [misses the last](snapshot-access.md#the-soak).
 
 The tests of a stopped mount in `stop_test.go` allowed its dirty pages to stay cached, and now require that none does. `TestSyncfsCommitsMappedStores` lost its marker, and keeps its mapping in a child process. Not reviewed.
 
-## For Linux 6.12, unreviewed
+## For Linux 6.12
 
 | Change | Reason |
 |---|---|
 | `killDuringInvalidation` starts a readahead, and repeats its invalidation every 100 ms | A splice locks no page on that kernel, so the set-up failed. The checks are unchanged. |
 | `TestPageReadAfterATruncationDoesNotWaitForAReturnedWrite` is skipped if its splice has no cached page | Its order cannot occur on such a kernel |
+
+## Review of the changes from a410e5a1 to 5eff448f
+
+A reviewer who wrote none of them read the changed and removed lines, and ran nothing. Changes that are not listed only add checks or follow a signature.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulation's check of cached sizes | Omitted for 11 s after `takeOverLock` tries to end a session, since seed 750000119 failed | **Weaker.** The workload ends a session as the product no longer does, but the exemption covers every client. Setting `EndedSessionFieldWasLive` in `endPinningSession` should make it unnecessary. |
+| The simulation's checks of errors and of expired sessions | They need an outage or a full disk near the call | Stricter with harmful faults. **Weaker with only `harmlessFaults`,** where no `EIO` or expiry passed: an observed outage now excuses them, and the descriptors of merged ranges are never forgotten. |
+| The simulation's calls on snapshots | A refusal for space passes in a seed with faults | Stricter: any error passed there. |
+| `.ci/run`, `simulate-classes` | 2,000 ordinary seeds instead of up to 5,000 in three minutes, and 150 with slow nodes | Justified. The set no longer depends on the machine's speed. |
+| Two planted bugs of snapshots | They follow the changed code | Equivalent. `snapshot-chunk-freed` now retains nothing. |
+| `TestMountWithoutGuardExits` | Unchanged, but a mount now replaces its guard at once | **Weaker:** a new guard can start between the two kills. Stopping the mount first would prevent that. |
+| `killDuringInvalidation`, `runAfterNextCommit`, two tests in `stores_test.go` | Other set-up, and reads through an earlier descriptor | As strict. The reads would otherwise commit the stores under test. |
+| `TestSubscriberWithOnlyLateGrantsBlocksNoWriter`, `TestWaitForAGrantFailsIfEachEndsBeforeItArrives` | A read-only subscriber | Justified. The delays and assertions are the same, and a new test covers the ordinary client. |
+| `TestRecursiveCopy`: `recreated`, `aliases` | `--update` from a snapshot overwrites nothing in its cluster | Justified by T460. Overwriting is still checked on another filesystem and without `--update`. |
+| `TestRecursiveCopy`: `update`, `resumed` | The entries have the marker, and an unmarked file without its flag fails | Justified. `TestUpdateCompletesACopyThatEndedAtAnyStep` covers real interruptions. |
+| The marker of U51 | Its case must pass. The remaining case has an intermittent marker. | Justified, but that marker cannot fail, and the passing test suspends the subscription instead of the update. |
+| The markers of U7, U8, U40 and T267, and 17 entries of `script_test.go` | They must pass | Stricter. The remainders of U6, U7, U8, U50, K13 and T228 have no expected failure. |
+| The markers of T113, U41 and N40 | They fail if the bug does not show | Stricter |
+| `stop_test.go`, `long_delay_hangs_calls.py`, `quota_limit_bypassed.py`, the soak's memory check | No page may stay, each call must succeed, both commits must fail, and a missing measurement is a finding | Stricter |
+| `TestAsynchronousReadIsNeverTorn`, `TestRemoteACLChangeDecidesNextCheck` | 8 MiB and 40 rounds again | Restored, except for the length with the race detector |
+| `TestRecoveryLeavesNoPinOrLockThatWentBack` | Shared set-up | As strict |
+| `TestRandomLinksDuringConversionsKeepEveryFileInAProjectOfItsNames`, which is new | From 75 rounds to 15, with other seeds | Weaker than its first form, because of its duration and not after a failure |
+
+Since that review, seeds with only `harmlessFaults` accept no `EIO` or expiry again, and two tests of `syncfs` install their hooks before their stores. The other weaker checks remain.
