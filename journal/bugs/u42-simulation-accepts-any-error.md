@@ -14,6 +14,6 @@ Found by a review of the checks.
 - The refusal of a snapshot for lack of space, in a seed with faults.
 - For a sequence of calls outside the recorded histories, an outage in the last 50 s.
 
-**Result.** The first 980 seeds of four classes had no violation.
+**Result.** The first 980 seeds of four classes had no violation. Three later ones showed mistakes of the check itself: it missed a disk that was full for 53 ms, counted a documented refusal of a snapshot, and took a crashed node for working while a stalled disk delayed its closing.
 
 **Test.** With the planted bug `failover-fails-call`, seeds 5 and 12 failed by this check.

@@ -78,7 +78,7 @@ func (s *simulation) inspectNodes() map[uint64]string {
 				s.availability.descriptors[descriptor.GetRangeId()] = descriptor
 			}
 		}
-		if isComplete {
+		if isComplete && !slices.Contains(f.crashingIndexes, index) {
 			names[running.GetID()] = s.cluster.GetNodeName(index)
 		}
 	}

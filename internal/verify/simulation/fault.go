@@ -54,6 +54,8 @@ type faultInjector struct {
 	// quietLock is held for reading during each fault that can keep nodes from
 	// hearing each other, and for writing while a node returns with an old disk.
 	quietLock sync.RWMutex
+	// crashingIndexes holds the nodes of the crash in progress, which the cluster may still list as running.
+	crashingIndexes []int
 	// stalledDisk is nil unless the syncs of a node are blocked.
 	stalledDisk *diskStall
 	// addedSyncLatencies holds, by node index, the further duration of each sync of a slow disk.

@@ -19,7 +19,7 @@ import (
 func (f *faultInjector) flipEngineBits() {
 	s := f.simulation
 	indexes := drawSubset(0.7, rand.Perm(s.cluster.CountNodes())...)
-	s.cluster.CrashNode(indexes...)
+	f.cutPower(indexes)
 	for _, index := range indexes {
 		for _, pattern := range []string{"engine/*.sst", "engine/*.wal", "engine/MANIFEST-??????"} {
 			for _, path := range s.cluster.ListStoreFiles(index, pattern) {
@@ -61,7 +61,7 @@ func (f *faultInjector) loseTables() {
 		hosts = append(hosts, s.cluster.GetStore(index).GetHost())
 	}
 	s.recordEvent("fault: crash the nodes %v", indexes)
-	s.cluster.CrashNode(indexes...)
+	f.cutPower(indexes)
 	hasLastCopy := slices.ContainsFunc(hosts, func(host *replication.Host) bool {
 		return slices.ContainsFunc(host.ListReplicas(), func(replica *replication.Replica) bool {
 			return !slices.ContainsFunc(order[len(indexes):], func(index int) bool { return f.canSupplyRows(index, replica.GetStatus()) })

@@ -33,7 +33,7 @@ func (f *faultInjector) crashAllNodes() {
 // crashNodes cuts the power of indexes at one instant. Each restarts at its own time.
 func (f *faultInjector) crashNodes(indexes ...int) {
 	f.simulation.recordEvent("fault: crash the nodes %v", indexes)
-	f.simulation.cluster.CrashNode(indexes...)
+	f.cutPower(indexes)
 	var restarts sync.WaitGroup
 	for _, index := range indexes {
 		restarts.Go(func() {
@@ -44,6 +44,13 @@ func (f *faultInjector) crashNodes(indexes ...int) {
 		})
 	}
 	restarts.Wait()
+}
+
+// cutPower disconnects indexes at once. They are closed in turn, which a stalled disk can delay.
+func (f *faultInjector) cutPower(indexes []int) {
+	f.crashingIndexes = indexes
+	f.simulation.cluster.CrashNode(indexes...)
+	f.crashingIndexes = nil
 }
 
 func (f *faultInjector) restartNode(index int) {
