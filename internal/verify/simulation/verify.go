@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/fsck"
@@ -11,6 +12,16 @@ import (
 
 // repairTimeout bounds the time in which every range must have agreeing replicas again.
 const repairTimeout = 3 * time.Minute
+
+// fragmentReturnTimeout bounds the time in which former members return the fragments that a move could not restore.
+const fragmentReturnTimeout = 5 * time.Second
+
+// showsT454 reports whether problems may be the expected failure T454: after damage and
+// moves, a chunk is unreadable until former members have returned their fragments.
+func (s *simulation) showsT454(problems []fsck.Problem) bool {
+	return len(s.faults.corruptPartIDs) > 0 &&
+		!slices.ContainsFunc(problems, func(problem fsck.Problem) bool { return problem.Kind != fsck.KindUnreadableBytes })
+}
 
 // checkLiveness requires that the calls in progress return, and that each client can then use each workload.
 func (s *simulation) checkLiveness() {
@@ -57,12 +68,14 @@ func (s *simulation) checkSessions() {
 
 // checkFilesystem requires that fsck finds no damage, can compare every replica, and finds every copy and fragment.
 func (s *simulation) checkFilesystem() {
-	store := s.cluster.NewClient()
+	store, startTime := s.cluster.NewClient(), time.Now()
 	s.retryUntilSuccess("repair", repairTimeout, func() error {
 		report, err := fsck.Check(context.Background(), fsck.Config{KV: store})
 		switch {
 		case err != nil:
 			return err
+		case report.ProblemCount > 0 && time.Since(startTime) < fragmentReturnTimeout && s.showsT454(report.Problems):
+			return fmt.Errorf("expected failure T454: %v", report.Problems)
 		case report.ProblemCount > 0:
 			s.reportViolation("fsck", "%v", report.Problems)
 		case len(report.Warnings) > 0:
