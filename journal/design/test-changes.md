@@ -502,4 +502,4 @@ A reviewer who wrote none of them read the changed and removed lines, and ran no
 
 Since that review, seeds with only `harmlessFaults` accept no `EIO` or expiry again, and two tests of `syncfs` install their hooks before their stores. The other weaker checks remain.
 
-The final `fsck` of a seed now treats unreadable bytes as the expected failure [T454](../bugs/t454-moves-leave-chunk-unreadable.md), for 5 s and only if a corrupt part was found. Seed 856 had failed.
+The final `fsck` of a seed now treats unreadable bytes as the expected failure [T454](../bugs/t454-moves-leave-chunk-unreadable.md), for 5 s and only for a chunk with a corrupt part. Seed 856 had failed. A second reviewer found that **weaker,** with no fix attempted and no deterministic test, and asked for the restriction to that chunk. It found `cutPower`, which follows seed 258, as strict, and the hooks of the `syncfs` tests sound.

@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/fsck"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // repairTimeout bounds the time in which every range must have agreeing replicas again.
@@ -19,8 +22,10 @@ const fragmentReturnTimeout = 5 * time.Second
 // showsT454 reports whether problems may be the expected failure T454: after damage and
 // moves, a chunk is unreadable until former members have returned their fragments.
 func (s *simulation) showsT454(problems []fsck.Problem) bool {
-	return len(s.faults.corruptPartIDs) > 0 &&
-		!slices.ContainsFunc(problems, func(problem fsck.Problem) bool { return problem.Kind != fsck.KindUnreadableBytes })
+	return !slices.ContainsFunc(problems, func(problem fsck.Problem) bool {
+		isNamed := func(id wire.PayloadID) bool { return strings.Contains(problem.Detail, hex.EncodeToString(id[:])) }
+		return problem.Kind != fsck.KindUnreadableBytes || !slices.ContainsFunc(s.faults.corruptPartIDs, isNamed)
+	})
 }
 
 // checkLiveness requires that the calls in progress return, and that each client can then use each workload.
