@@ -143,6 +143,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [unknown-content](design/unknown-content.md) | Commands of a later version |  |
 | [usage-and-quotas](design/usage-and-quotas.md) | Usage and quotas |  |
 | [versions-on-demand](design/versions-on-demand.md) | Superseded versions are kept on demand |  |
+| [where-the-time-goes](design/where-the-time-goes.md) | Where the time of a handoff goes |  |
 | [whole-call-atomicity](design/whole-call-atomicity.md) | Whole-call atomicity in the mount |  |
 | [write-ahead-log](design/write-ahead-log.md) | The engine's own write-ahead log, and admission |  |
 | [write-counter](design/write-counter.md) | Detecting a restored disk |  |

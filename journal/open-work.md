@@ -13,6 +13,7 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 | Stale | U10 | The stale byte is not reproduced. Twelve tests timed out on 6.12 beside load, about 300 did not run on 6.1, and one write gave an unexplained `EIO`. Run them on a quiet machine, then add the mapping tests on 6.12 to CI. |
 | Wrong answer | T238, U36, T422 | T238 was not attempted, and has no expected failure. T433 may have been U36. `access(W_OK)` still ignores the immutable flag for uninspectable and 32-bit callers. |
 | Failed calls | T454 | Let a reader fetch from former members, or let a move wait for a fragment that its source has. It needs a deterministic test, and the simulation tolerates it meanwhile. |
+| Collapse | None yet | A handoff on 60 nodes and 300 mounts of one machine [did not finish in 240 s](design/where-the-time-goes.md#60-nodes-and-300-mounts-did-not-finish). Compare 30da106c first: it may be a regression. |
 | Space | U23, T102, T13 | Not attempted. The first two need a new disk format. |
 | Stalls | T228 | One slow node now gives up its leadership, after 7 to 13 s. Neither that nor T229's fix has run on separate machines, or with 2,000 sessions. |
 | Stalls | U41, T404, U6 | One attempt at U41 failed. An `open` waited 12 s for the flush of another mount's continuous stores. Mapped idle files are renewed without a bound, and no limit refuses `open`. |
@@ -26,7 +27,7 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 - The strict soaks: an hour, and 30 minutes each with cut links and with snapshots. The overload soak.
 - The concurrent test for 20 minutes with faults and without, in one run each. The history check with 36 mounts, which last ran at a410e5a1.
 - All of the defect scripts, `make known-bugs`, `make planted-bugs` and pjdfstest.
-- No independent test has aimed at the fixes of T228, T229, T233, K34, U40, T440, T453, K13, T260 to T268, T242, U32, T460 to T464, T470 to T472 and the log's scrub, or at the second fixes of quotas, mappings and the guard.
+- No independent test has aimed at the fixes of T450 to T452's second form, T228, T229, T233, K34, U40, T440, T453, K13, T260 to T268, T242, U32, T460 to T464, T470 to T472 and the log's scrub, or at the second fixes of quotas, mappings and the guard.
 
 ## Leads
 
