@@ -13,7 +13,7 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 | Stale | U10 | The stale byte is not reproduced. Twelve tests timed out on 6.12 beside load, about 300 did not run on 6.1, and one write gave an unexplained `EIO`. Run them on a quiet machine, then add the mapping tests on 6.12 to CI. |
 | Wrong answer | T238, U36, T422 | T238 was not attempted, and has no expected failure. T433 may have been U36. `access(W_OK)` still ignores the immutable flag for uninspectable and 32-bit callers. |
 | Failed calls | T454 | Let a reader fetch from former members, or let a move wait for a fragment that its source has. It needs a deterministic test, and the simulation tolerates it meanwhile. |
-| Collapse | None yet | A handoff on 60 nodes and 300 mounts of one machine [did not finish in 240 s](design/where-the-time-goes.md#60-nodes-and-300-mounts-did-not-finish). Compare 30da106c first: it may be a regression. |
+| Collapse | T455 | A handoff on 60 nodes and 300 mounts of one machine [did not finish in 240 s](design/where-the-time-goes.md#60-nodes-and-300-mounts-did-not-finish). Compare 30da106c first: it may be a regression. Two writes failed. It has no expected failure. |
 | Space | U23, T102, T13 | Not attempted. The first two need a new disk format. |
 | Stalls | T228 | One slow node now gives up its leadership, after 7 to 13 s. Neither that nor T229's fix has run on separate machines, or with 2,000 sessions. |
 | Stalls | U41, T404, U6 | One attempt at U41 failed. An `open` waited 12 s for the flush of another mount's continuous stores. Mapped idle files are renewed without a bound, and no limit refuses `open`. |
