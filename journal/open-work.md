@@ -20,7 +20,7 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 | Failed calls | K34, T233, T223 | `open` with a read-only credential fails from a delay of 1.4 s. Syncs of 9 s elect nobody. U6's fix widened T223 to mounts with over 8,192 open files. |
 | Failed calls | U7, U50, T26, T232, T414 | Each is narrowed. U7 needs a kernel before 6.16, and has no expected failure. |
 | Failed calls | T113, T222, N36, T91, T44, T142, K20, T28, T204, N19, T234 to T237, T473 | Not worked on. T28, T473 and the rests of T234, T236 and T237 have no expected failure. |
-| Checks | U43, U44, U46 | The simulation omits its check of cached sizes for 11 s after it ends a live session, and `TestMountWithoutGuardExits` may meet a replaced guard ([review](design/test-changes.md)). T404, T414 and the rests of U6, U8, U50, K13, T228 and T233 have no expected failure, and T415 has no test. CI omits the concurrent test with faults, the scripts of fixed bugs, the planted bugs and Linux 6.12. The snapshot soak misses a removed pause. K14 and T26 have markers that pass either way. Tests that check a commit through a new remote `open` are weaker, because that now flushes. |
+| Checks | U43 to U46 | Two exemptions of the simulation were reviewed as weaker, and must be undone: that for T454, and the following. The torn-read test of U45 still has 3 MiB under the race detector. The simulation omits its check of cached sizes for 11 s after it ends a live session, and `TestMountWithoutGuardExits` may meet a replaced guard ([review](design/test-changes.md)). T404, T414 and the rests of U6, U8, U50, K13, T228 and T233 have no expected failure, and T415 has no test. CI omits the concurrent test with faults, the scripts of fixed bugs, the planted bugs and Linux 6.12. The snapshot soak misses a removed pause. K14 and T26 have markers that pass either way. Tests that check a commit through a new remote `open` are weaker, because that now flushes. |
 
 ## Not run on this code
 

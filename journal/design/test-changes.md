@@ -423,6 +423,8 @@ An `open` for reading now commits the stores of other mounts. `runAfterNextCommi
 
 ## Review of the changes from ae5c233 to a410e5a1
 
+This review answers U45: four tests had been weakened without one. The ACL test has its 40 rounds again, and the torn-read test its 8 MiB, except under the race detector. The retry in the descriptor test and the soak's memory check were found justified.
+
 A reviewer who wrote none of them read the changed and removed lines of the tests, the scripts, the soak and the simulation. Up to 30da106c, a filter omitted the lines in which only identifiers changed. Changes that are not listed were as strict or stricter. Nobody else has checked the restorations.
 
 | Change | Verdict |
