@@ -28,9 +28,8 @@ type availability struct {
 	// generalFaultCount counts the active faults that can stop any link or process.
 	generalFaultCount int
 	lastFullDiskTime  time.Time
-	// endingSessionCount counts the commits in progress that end the live session of another client, and sessionEndTime is when the last returned.
-	endingSessionCount int
-	sessionEndTime     time.Time
+	// mayHaveEndedSession is true once a client has tried to end the live session of another.
+	mayHaveEndedSession bool
 }
 
 // monitorOutages updates client.lastOutageTime until ctx ends.
@@ -103,13 +102,9 @@ func (s *simulation) hasEveryMajority(c *client, workingNames map[uint64]string)
 	return true
 }
 
-func (s *simulation) hasEndedSessionSince(startTime time.Time) bool {
-	return s.availability.endingSessionCount > 0 || s.availability.sessionEndTime.After(startTime)
-}
-
 // mayLoseSession reports whether c has had an outage at any time, or another cause for the end of its session.
 func (s *simulation) mayLoseSession(c *client) bool {
-	return s.scenario.permitsErrors() && (!c.lastOutageTime.IsZero() || s.hasEndedSessionSince(time.Time{}) || s.scenario.CallTimeout < kvclient.DefaultTimeout)
+	return s.scenario.permitsErrors() && (!c.lastOutageTime.IsZero() || s.availability.mayHaveEndedSession || s.scenario.CallTimeout < kvclient.DefaultTimeout)
 }
 
 // checkError is checkCallError for a sequence of calls, of which the failed one began within two timeouts.

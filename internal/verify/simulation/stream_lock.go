@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"syscall"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -36,7 +35,8 @@ func (w *streamWorkload) takeOverLock(c *client, target *stream) {
 	w.recordEvent("%s took the lock of %s: %v", c.Name, target.name, err)
 }
 
-// endPinningSession commits what maintenance does for a session without heartbeats, for the first one that has pinned inode.
+// endPinningSession ends the first session that has pinned inode, as a recovery ends a live one.
+// It releases that pin at once, because the writer finds a new session during the wait of fs.WaitForSubscriptions.
 func (s *simulation) endPinningSession(c *client, inode uint64) error {
 	results, err := c.KV.Read(c.ctx, kvclient.ScanKeys(inode, schema.PinKey(0), schema.PinKey(math.MaxUint64), 1))
 	if err != nil || len(results[0].Rows) == 0 {
@@ -44,13 +44,12 @@ func (s *simulation) endPinningSession(c *client, inode uint64) error {
 	}
 	sessionID := schema.ParseTrailingID(results[0].Rows[0].Key)
 	group := schema.GetSessionGroup(sessionID)
-	s.availability.endingSessionCount++
-	defer func() {
-		s.availability.endingSessionCount--
-		s.availability.sessionEndTime = time.Now()
-	}()
+	s.availability.mayHaveEndedSession = true
 	_, err = c.KV.CommitIdempotent(c.ctx,
 		kvclient.Delete(group, schema.HeartbeatKey(sessionID)).WithConditions(kvclient.Exists()),
-		kvclient.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{}).WithMark())
-	return err
+		kvclient.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{Fields: []int64{schema.EndedSessionFieldWasLive: 1}}).WithMark())
+	if err != nil {
+		return err
+	}
+	return fs.NewSessionTable(c.KV).ReleasePin(c.ctx, sessionID, inode)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/schema"
 )
 
 // subscriptionWorkload appends to a file whose size the clients cache, as the kernel of a mount does.
@@ -94,10 +93,6 @@ func (w *subscriptionWorkload) probe(c *client) error {
 	offset, err := file.Append(c.ctx, superuser, bytes.NewReader([]byte{1}), 1)
 	if w.recordEvent("%s appended to the subscribed file at offset %d: %v", c.Name, offset, err); err != nil {
 		return err
-	}
-	// takeOverLock removes a session without the timeout for which its client relies on the subscriber keys.
-	if w.hasEndedSessionSince(time.Now().Add(-schema.SessionTimeoutEpochs * time.Second)) {
-		return nil
 	}
 	for other, cache := range w.caches {
 		if other != c && cache.size <= offset && cache.period.IsCurrent() && !cache.isRemoved {
