@@ -505,3 +505,11 @@ A reviewer who wrote none of them read the changed and removed lines, and ran no
 Since that review, seeds with only `harmlessFaults` accept no `EIO` or expiry again, and two tests of `syncfs` install their hooks before their stores. The other weaker checks remain.
 
 The final `fsck` of a seed now treats unreadable bytes as the expected failure [T454](../bugs/t454-moves-leave-chunk-unreadable.md), for 5 s and only for a chunk with a corrupt part. Seed 856 had failed. A second reviewer found that **weaker,** with no fix attempted and no deterministic test, and asked for the restriction to that chunk. It found `cutPower`, which follows seed 258, as strict, and the hooks of the `syncfs` tests sound.
+
+Both exemptions of the simulation have since been removed. These changes are unreviewed:
+
+| Test | Change |
+|---|---|
+| The final `fsck` of a seed | It tolerates no unreadable bytes, because T454 is fixed. |
+| The check of cached sizes | It is never omitted. `endPinningSession` sets `EndedSessionFieldWasLive`, and then releases the one pin itself: the field alone would delay the lock by 11 s, beyond the 10 s for which `takeOverLock` waits. `delegation-omits-pin` and `lock-not-fenced` were both found by seed 14. |
+| `TestCorruptBytesAreReportedOnlyIfAMajorityResponds` | It expected `unreadable bytes` while a node was stopped, which was [T500](../bugs/t500-fsck-unreadable-while-node-is-down.md). It expects `unavailable bytes` then, and `unreadable bytes` once the node is back. |

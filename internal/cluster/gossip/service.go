@@ -19,11 +19,23 @@ func (d *Cache) registerHandlers() {
 		d.observeRecovery(ctx, request.RecoveredRange)
 		return d.locateRoutes(request), nil, nil
 	})
+	rpc.Handle(d.config.Server, kvclient.MethodListNodeAddresses, d.handleListNodeAddresses)
 	rpc.Handle(d.config.Server, kvclient.MethodGetSpace, func(context.Context, *wire.SpaceRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 		space := d.GetSpace().CloneVT()
 		space.Files.InodeCount = d.inodeCount.Load()
 		return space, nil, nil
 	})
+}
+
+func (d *Cache) handleListNodeAddresses(context.Context, *wire.NodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	response := &wire.LocateResponse{}
+	for _, node := range d.ListNodes() {
+		// A node that was declared lost can return only under a new ID.
+		if node.IsRetained() || node.Liveness == Live && !IsDeclaredLost(node.Record) {
+			response.Addresses = append(response.Addresses, &wire.NodeAddress{NodeId: node.Record.NodeId, Address: node.Record.Address})
+		}
+	}
+	return response, nil, nil
 }
 
 func (d *Cache) locateRoutes(request *wire.LocateRequest) *wire.LocateResponse {

@@ -99,10 +99,14 @@ func (c *checker) checkBytes(ctx context.Context, inode uint64, extent *wire.Ext
 	return nil
 }
 
-// reportUnreadableFile reports each inode once.
+// reportUnreadableFile reports each inode once. Only KindUnreadableBytes tells the operator that no node can restore the bytes.
 func (c *checker) reportUnreadableFile(inode uint64, cause error) {
 	if _, isReported := c.unreadableInodes.LoadOrStore(inode, true); !isReported {
-		c.reportProblem(KindUnreadableBytes, inode, "%v", cause)
+		kind := KindUnreadableBytes
+		if errors.Is(cause, chunkclient.ErrSourcesUnreachable) {
+			kind = KindUnavailableBytes
+		}
+		c.reportProblem(kind, inode, "%v", cause)
 	}
 }
 

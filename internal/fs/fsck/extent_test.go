@@ -15,10 +15,10 @@ import (
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
-// corruptPayloads changes every block of every copy.
-func (f *fixture) corruptPayloads() {
+// corruptPayloads changes every block of every copy on the nodes at indexes.
+func (f *fixture) corruptPayloads(indexes ...int) {
 	f.cluster.WaitUntil("every copy is stored", func() bool { return f.runCheck().Chunks.IncompleteCount == 0 })
-	for index := range f.cluster.CountNodes() {
+	for _, index := range indexes {
 		for _, path := range f.cluster.ListStoreFiles(index, "payload/*") {
 			f.cluster.EditFile(index, path, func(content []byte) []byte {
 				for offset := 0; offset < len(content); offset += buffer.Alignment {
@@ -48,17 +48,33 @@ func TestUnavailableBytesAreNotReportedAsDamage(t *testing.T) {
 
 func TestCorruptBytesAreReportedOnlyIfAMajorityResponds(t *testing.T) {
 	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
-		f.corruptPayloads()
+		f.corruptPayloads(0, 1, 2)
 		f.requireUnavailable(func(_, address string, method rpc.Method) bool {
 			return method == payloadclient.MethodFetch && address != f.cluster.GetNodeName(0)
 		})
 
 		f.cluster.StopNode(2)
-		report := f.runCheck()
-		require.NotEmpty(t, report.Problems)
-		for _, problem := range report.Problems {
-			require.Equal(t, fsck.KindUnreadableBytes, problem.Kind)
-			require.Equal(t, f.large, problem.Inode)
-		}
+		f.requireProblemsOfLargeFile(fsck.KindUnavailableBytes)
+		f.cluster.RestartNode(2)
+		f.requireProblemsOfLargeFile(fsck.KindUnreadableBytes)
+	})
+}
+
+func (f *fixture) requireProblemsOfLargeFile(expectedKind fsck.Kind) {
+	report := f.runCheck()
+	require.NotEmpty(f.t, report.Problems)
+	for _, problem := range report.Problems {
+		require.Equal(f.t, expectedKind, problem.Kind, "%v", problem)
+		require.Equal(f.t, f.large, problem.Inode)
+	}
+}
+
+func TestFileIsNotUnreadableWhileItsLastCopyIsOnAStoppedNode(t *testing.T) {
+	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.corruptPayloads(0, 1)
+		f.cluster.StopNode(2)
+		f.requireProblemsOfLargeFile(fsck.KindUnavailableBytes)
+		f.cluster.RestartNode(2)
+		require.Empty(t, f.runCheck().Problems)
 	})
 }

@@ -177,7 +177,7 @@ func TestLostBytesAreReportedAtOnceAndOncePerFile(t *testing.T) {
 		_, err := f.writeFile(fs.RootInode, "long", 3*schema.ChunkSize)
 		require.NoError(t, err)
 		time.Sleep(time.Second)
-		f.corruptPayloads()
+		f.corruptPayloads(0, 1, 2)
 		startTime := time.Now()
 		require.Len(t, f.runCheck().Problems, 2)
 		require.Less(t, time.Since(startTime), time.Second)

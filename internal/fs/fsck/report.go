@@ -18,6 +18,7 @@ const (
 	KindIncompleteInode  Kind = "incomplete inode"
 	KindWrongHeader      Kind = "wrong header"
 	KindUnreadableBytes  Kind = "unreadable bytes"
+	KindUnavailableBytes Kind = "unavailable bytes"
 	KindDanglingEntry    Kind = "dangling entry"
 	KindWrongType        Kind = "wrong type"
 	KindWrongParent      Kind = "wrong parent"

@@ -19,6 +19,8 @@ var (
 	// ErrBytesDamaged accompanies the kvclient.ErrUnavailable of a ReadBytes call if the leader has
 	// the key of a payload, and a majority of the voters responded without restoring it.
 	ErrBytesDamaged = errors.New("bytes are damaged")
+	// ErrSourcesUnreachable accompanies ErrBytesDamaged if a node that may return, member or not, did not respond.
+	ErrSourcesUnreachable = errors.New("nodes that may store them intact do not respond")
 )
 
 // Client transfers payloads. It is safe for concurrent use, and ends with its kvclient.Client.

@@ -31,7 +31,7 @@ const conclusiveAttemptCount = 2
 
 type skipsDamageRetriesKey struct{}
 
-// WithoutDamageRetries makes ReadBytes return ErrBytesDamaged as soon as every voter of the current route has answered
+// WithoutDamageRetries makes ReadBytes return ErrBytesDamaged as soon as every node has answered
 // without the bytes, instead of waiting for a repair until its timeout.
 func WithoutDamageRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, skipsDamageRetriesKey{}, true)
@@ -150,7 +150,19 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 			return member.NodeId == failedNodeID || retry.GetAttemptCount() == 1 && !c.isResponsive(member)
 		})
 		c.sortByReadDelay(members)
-		data, err := payloadclient.JoinSlices(parts, func(part *wire.PayloadSlice) (*buffer.Buffer, error) { return c.restoreSlice(ctx, members, part) })
+		data, err := payloadclient.JoinSlices(parts, func(part *wire.PayloadSlice) (*buffer.Buffer, error) {
+			if err := validateSlice(part); err != nil {
+				return nil, err
+			}
+			sources := c.listSources(members, part.Reference)
+			data, err := c.restoreSlice(ctx, sources, part)
+			if retry.GetAttemptCount() > 1 && errors.Is(err, payloadclient.ErrNotRestorable) {
+				if hasMajorityResponded, _ := c.assessVoterResponses(route.Range, err); hasMajorityResponded {
+					return c.restoreFromAllNodes(ctx, sources, part, err)
+				}
+			}
+			return data, err
+		})
 		if length := request.GetReadBytes().Length; err == nil && len(data.Bytes()) != int(length) {
 			data.Release()
 			err = fmt.Errorf("the slices of the response do not have %d bytes", length)
@@ -170,7 +182,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 		retry.RecordError(refreshErr)
 		retry.RecordError(err)
 		isRouteCurrent := refreshErr == nil && c.router.Routes.Find(request.Group).GetRange().GetGeneration() == route.Range.Generation
-		if conclusiveCount++; damageErr == nil || !haveAllResponded || !isRouteCurrent {
+		if conclusiveCount++; damageErr == nil || !haveAllResponded || errors.Is(err, ErrSourcesUnreachable) || !isRouteCurrent {
 			conclusiveCount = 0
 		}
 		if conclusiveCount == conclusiveAttemptCount && ctx.Value(skipsDamageRetriesKey{}) != nil {
@@ -181,10 +193,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 
 // assessVoterResponses reports which voters answered during the attempt that ended with restoreErr.
 func (c *Client) assessVoterResponses(descriptor *wire.RangeDescriptor, restoreErr error) (hasMajorityResponded, haveAllResponded bool) {
-	var unreachableAddresses []string
-	if notRestorable, isNotRestorable := errors.AsType[*payloadclient.NotRestorableError](restoreErr); isNotRestorable {
-		unreachableAddresses = notRestorable.UnreachableAddresses
-	}
+	unreachableAddresses := listUnreachableAddresses(restoreErr)
 	hasResponded := func(member *wire.ReplicaDescriptor) bool {
 		address, isKnown := c.router.GetAddress(member.NodeId)
 		return isKnown && !slices.Contains(unreachableAddresses, address)
@@ -195,12 +204,16 @@ func (c *Client) assessVoterResponses(descriptor *wire.RangeDescriptor, restoreE
 	return descriptor.HasMajority(hasResponded), !slices.ContainsFunc(descriptor.Replicas, isUnresponsiveVoter)
 }
 
-func (c *Client) restoreSlice(ctx context.Context, members []*wire.ReplicaDescriptor, part *wire.PayloadSlice) (*buffer.Buffer, error) {
+func validateSlice(part *wire.PayloadSlice) error {
 	reference := part.Reference
 	if err := reference.Validate(); err != nil || uint64(part.Offset)+uint64(part.Length) > uint64(reference.Length) {
-		return nil, cmp.Or(err, fmt.Errorf("%d bytes at offset %d are outside a payload of %d bytes", part.Length, part.Offset, reference.GetLength()))
+		return cmp.Or(err, fmt.Errorf("%d bytes at offset %d are outside a payload of %d bytes", part.Length, part.Offset, reference.GetLength()))
 	}
-	sources := c.listSources(members, reference)
+	return nil
+}
+
+func (c *Client) restoreSlice(ctx context.Context, sources []payloadclient.Source, part *wire.PayloadSlice) (*buffer.Buffer, error) {
+	reference := part.Reference
 	return payloadclient.JoinSlices(payloadclient.SplitInterval(reference, int(part.Offset), int(part.Length)), func(interval payloadclient.Interval) (*buffer.Buffer, error) {
 		return payloadclient.Restore(ctx, c.router.RPC, reference, sources, interval)
 	})

@@ -14,6 +14,7 @@
 //
 // A read asks the one member that should have the bytes. If that member fails or is late, the read takes
 // another copy (read.go) or decodes other fragments (coded_read.go), unless that would only add load (read_wait.go).
+// If the members cannot restore the bytes, it asks every node for the parts that moves have left behind (search.go).
 //
 // # Timeouts
 //

@@ -32,6 +32,8 @@ var (
 	MethodGetSpace    = rpc.Method{ID: 4, Name: "get space", Class: rpc.ClassRequest}
 	MethodPollRecalls = rpc.Method{ID: 5, Name: "poll recalls", Class: rpc.ClassRequest, IsLongPoll: true, IsOnePerClient: true}
 	MethodWatch       = rpc.Method{ID: 6, Name: "watch", Class: rpc.ClassRequest, IsLongPoll: true, MaxRequestBytes: maxRequestBytes}
+	// MethodListNodeAddresses has no request. Its wire.LocateResponse has no routes.
+	MethodListNodeAddresses = rpc.Method{ID: 7, Name: "list node addresses", Class: rpc.ClassRequest}
 )
 
 // DefaultTimeout limits one call, retries included.

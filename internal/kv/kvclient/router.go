@@ -6,6 +6,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/kv/routing"
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/flowcontrol"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -105,6 +106,15 @@ func (r Router) RefreshRoutePageInBackground(group uint64) {
 // GetAddress returns the cached address of a node.
 func (r Router) GetAddress(nodeID uint64) (address string, isKnown bool) {
 	return r.client.getAddress(nodeID)
+}
+
+// ListNodeAddresses asks one node, once, for the nodes that are live or may return. It caches nothing.
+func (r Router) ListNodeAddresses(ctx context.Context, timeout detector.Timeout) ([]*wire.NodeAddress, error) {
+	address, response := r.client.drawAddress(), &wire.LocateResponse{}
+	ctx, cancel := context.WithTimeout(ctx, timeout.Scale(r.RPC.GetDelay(address)))
+	defer cancel()
+	err := r.client.callAddress(ctx, address, MethodListNodeAddresses, nil, response)
+	return response.Addresses, err
 }
 
 // IsReachable reports whether the address of a node is known, and the failure detector does not suspect the node.

@@ -2,31 +2,15 @@ package simulation
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/fsck"
-	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // repairTimeout bounds the time in which every range must have agreeing replicas again.
 const repairTimeout = 3 * time.Minute
-
-// fragmentReturnTimeout bounds the time in which former members return the fragments that a move could not restore.
-const fragmentReturnTimeout = 5 * time.Second
-
-// showsT454 reports whether problems may be the expected failure T454: after damage and
-// moves, a chunk is unreadable until former members have returned their fragments.
-func (s *simulation) showsT454(problems []fsck.Problem) bool {
-	return !slices.ContainsFunc(problems, func(problem fsck.Problem) bool {
-		isNamed := func(id wire.PayloadID) bool { return strings.Contains(problem.Detail, hex.EncodeToString(id[:])) }
-		return problem.Kind != fsck.KindUnreadableBytes || !slices.ContainsFunc(s.faults.corruptPartIDs, isNamed)
-	})
-}
 
 // checkLiveness requires that the calls in progress return, and that each client can then use each workload.
 func (s *simulation) checkLiveness() {
@@ -73,14 +57,12 @@ func (s *simulation) checkSessions() {
 
 // checkFilesystem requires that fsck finds no damage, can compare every replica, and finds every copy and fragment.
 func (s *simulation) checkFilesystem() {
-	store, startTime := s.cluster.NewClient(), time.Now()
+	store := s.cluster.NewClient()
 	s.retryUntilSuccess("repair", repairTimeout, func() error {
 		report, err := fsck.Check(context.Background(), fsck.Config{KV: store})
 		switch {
 		case err != nil:
 			return err
-		case report.ProblemCount > 0 && time.Since(startTime) < fragmentReturnTimeout && s.showsT454(report.Problems):
-			return fmt.Errorf("expected failure T454: %v", report.Problems)
 		case report.ProblemCount > 0:
 			s.reportViolation("fsck", "%v", report.Problems)
 		case len(report.Warnings) > 0:
