@@ -292,6 +292,9 @@ func (t *Table) bindLocked(name nodeName, n *Node) {
 		t.bindings[name] = n
 		t.childCounts[name.parentID]++
 		delete(t.formerBindings, name)
+		if n.formerNames[name].move != nil { // Later revalidations of name do not overlap that rename, and must not get its result.
+			delete(n.formerNames, name)
+		}
 	}
 	if previous != nil {
 		decrementCount(t.childCounts, name.parentID)
