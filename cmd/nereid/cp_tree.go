@@ -70,31 +70,32 @@ func runTreeCopy(ctx context.Context, options copyOptions, source, destination l
 		defer session.Close()
 		cluster = treecopy.Cluster{FileSystem: session.FileSystem, Credentials: credentials}
 	}
-	openLocation := func(target location, openInCluster func(context.Context, string) (treecopy.Location, error)) (opened treecopy.Location, err error) {
-		if target.isCluster {
-			opened, err = openInCluster(ctx, target.path)
-		} else {
-			opened, err = treecopy.OpenLocal(target.path, options.tree.ShardIndex)
-		}
-		if err != nil {
-			err = fmt.Errorf("%v: %w", target, err)
-		}
-		return opened, err
+	var input treecopy.Location
+	var err error
+	if source.isCluster {
+		input, err = cluster.OpenSource(ctx, source.path)
+	} else {
+		input, err = treecopy.OpenLocal(source.path, options.tree.ShardIndex)
 	}
-	input, err := openLocation(source, cluster.OpenSource)
 	if err != nil {
-		return err
+		return fmt.Errorf("%v: %w", source, err)
 	}
 	defer input.Close()
-	output, err := openLocation(destination, cluster.OpenDestination)
+	openDestination := func(followsDirectoryLink bool) (treecopy.Location, error) {
+		if destination.isCluster {
+			return cluster.OpenDestination(ctx, destination.path, followsDirectoryLink)
+		}
+		return treecopy.OpenLocalDestination(destination.path, options.tree.ShardIndex, followsDirectoryLink)
+	}
+	output, err := openDestination(true)
 	copiesIntoDirectory := err == nil && (namesParent(destination.path) || output.IsDirectory() && !input.IsDirectory())
 	if copiesIntoDirectory && !namesParent(path.Base(source.path)) {
 		output.Close()
 		destination.path = strings.TrimRight(destination.path, "/") + "/" + path.Base(source.path)
-		output, err = openLocation(destination, cluster.OpenDestination)
+		output, err = openDestination(false) // No argument names this entry.
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%v: %w", destination, err)
 	}
 	defer output.Close()
 

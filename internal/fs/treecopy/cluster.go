@@ -36,9 +36,10 @@ func (c Cluster) OpenSource(ctx context.Context, path string) (Location, error) 
 	return location, nil
 }
 
-// OpenDestination returns the location of path, which need not exist. It follows a symbolic link to a directory.
-func (c Cluster) OpenDestination(ctx context.Context, path string) (Location, error) {
-	snapshot, attributes, err := c.FileSystem.ResolveSnapshotPath(ctx, c.Credentials, path, true)
+// OpenDestination returns the location of path, which need not exist. If the last component is a symbolic link,
+// it is followed only to a directory, and only if followsDirectoryLink is set.
+func (c Cluster) OpenDestination(ctx context.Context, path string, followsDirectoryLink bool) (Location, error) {
+	snapshot, attributes, err := c.FileSystem.ResolveSnapshotPath(ctx, c.Credentials, path, followsDirectoryLink)
 	switch {
 	case snapshot != nil:
 		return Location{}, syscall.EROFS

@@ -63,7 +63,7 @@ func (d observedDirectory) openFile(ctx context.Context, child *entry) (file, er
 }
 
 func TestUpdateKeepsFilesThatAppearAfterTheListing(t *testing.T) {
-	clusterRoot, err := startCluster(t).OpenDestination(t.Context(), "/")
+	clusterRoot, err := startCluster(t).OpenDestination(t.Context(), "/", true)
 	require.NoError(t, err)
 	for _, destination := range []Location{clusterRoot, openLocal(t, t.TempDir())} {
 		source, newer := createSource(t, 1), createSource(t, 2)

@@ -63,6 +63,14 @@ func (c *copier) copyDirectory(ctx context.Context, t task) error {
 			return fmt.Errorf("mark the directory as incomplete: %w", err)
 		}
 	}
+	if t.existing.hasIncompleteMode() && t.existing.Mode&syscall.S_IRWXU != syscall.S_IRWXU {
+		if err := changeMode(ctx, t, func(mode uint32) uint32 { return mode | syscall.S_IRWXU }); err != nil {
+			return fmt.Errorf("give the owner access to the directory: %w", err)
+		}
+		t.existing = new(*t.existing)
+		t.existing.Attributes = new(*t.existing.Attributes)
+		t.existing.Mode |= syscall.S_IRWXU
+	}
 	t.restriction = nil // expected has it.
 	var hasFailedName atomic.Bool
 	if err := restrictDirectory(ctx, t); err != nil {

@@ -25,8 +25,9 @@ func hasIncompleteMarker(attributes *fs.Attributes) bool {
 	return attributes.AccessTime.Equal(incompleteAccessTime)
 }
 
+// hasIncompleteMode ignores the bits of the owner, which a default ACL or the umask can remove from a new directory.
 func (e *entry) hasIncompleteMode() bool {
-	return e.IsDirectory() && e.Mode&(syscall.S_ISVTX|0o777) == incompleteDirectoryMode
+	return e.IsDirectory() && e.Mode&(syscall.S_ISVTX|0o777)|syscall.S_IRWXU == incompleteDirectoryMode
 }
 
 // isIncompleteDirectory reports whether a copy has yet to give t.existing its metadata, which has expectedMode.

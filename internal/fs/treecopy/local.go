@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,27 @@ func OpenLocal(path string, shardIndex int) (Location, error) {
 	if err != nil {
 		return Location{}, err
 	}
+	return newLocalLocation(parent, name, shardIndex), nil
+}
+
+// OpenLocalDestination is OpenLocal with the treatment of symbolic links of Cluster.OpenDestination.
+func OpenLocalDestination(path string, shardIndex int, followsDirectoryLink bool) (Location, error) {
+	flags := unix.O_DIRECTORY
+	if !followsDirectoryLink {
+		flags |= unix.O_NOFOLLOW
+	}
+	parent, err := openDescriptor(path, flags)
+	name := "."
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) && !strings.HasSuffix(path, "/") {
+		parent, name, err = descriptor(unix.AT_FDCWD).openParent(path)
+	}
+	if err != nil {
+		return Location{}, err
+	}
+	return newLocalLocation(parent, name, shardIndex), nil
+}
+
+func newLocalLocation(parent descriptor, name string, shardIndex int) Location {
 	tree := &localTree{rootPath: parent.getChildPath(name), temporaryPrefix: fmt.Sprintf(".nereid-cp-%d-", shardIndex+1), renameInDirectory: descriptor.renameChild}
 	parentPath, _ := os.Readlink(parent.getPath()) // Without a name, no ancestor is compared.
 	location := Location{parent: localDirectory{parent, tree, &sync.Mutex{}}, name: name, isLocal: true}
@@ -39,7 +61,7 @@ func OpenLocal(path string, shardIndex int) (Location, error) {
 			return next, err
 		}
 	}
-	return location, nil
+	return location
 }
 
 func describeLocalAncestor(ctx context.Context, path string, result *ancestor) error {

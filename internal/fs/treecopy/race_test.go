@@ -193,7 +193,7 @@ func TestUpdateKeepsAChangeDuringItsTransaction(t *testing.T) {
 		older, err := cluster.FileSystem.ImportEntry(ctx, cluster.Credentials, fs.RootInode, name,
 			fs.Import{Attributes: &fs.Attributes{Mode: syscall.S_IFREG | 0o644, ModifyTime: time.Unix(1, 0)}}, fs.Replacement{})
 		require.NoError(t, err)
-		destination, err := cluster.OpenDestination(ctx, "/"+name)
+		destination, err := cluster.OpenDestination(ctx, "/"+name, true)
 		require.NoError(t, err)
 		source := openLocal(t, sourcePath)
 		source.parent = readingDirectory{source.parent, sync.OnceValue(func() error { return change(older.Inode, name) })}

@@ -96,7 +96,7 @@ func (i steppedInode) setAttributes(ctx context.Context, changes fs.AttributeCha
 // ends if that returns an error, and is then repeated. The result must be a complete copy.
 func checkEachStep(t *testing.T, interrupt func(source, destination Location) error) {
 	cluster := startCluster(t)
-	source, err := cluster.OpenDestination(t.Context(), "/source")
+	source, err := cluster.OpenDestination(t.Context(), "/source", true)
 	require.NoError(t, err)
 	assertCopy(t, openLocal(t, createTree(t, "mkdir -p a/inner b; echo data > b/file; ln b/file a/inner/link; ln b/file link; echo sealed > b/sealed; ln b/sealed a/sealed")), source, false)
 	source, err = cluster.OpenSource(t.Context(), "/source")

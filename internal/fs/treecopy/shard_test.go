@@ -26,7 +26,7 @@ func TestShardsSeparateLinksThatTheSourceHasSplit(t *testing.T) {
 		createLinkedFile(sourcePath+second, outsidePath+second)
 		createLinkedFile(destinationPath+first, destinationPath+second)
 	}
-	destination, err := startCluster(t).OpenDestination(t.Context(), "/")
+	destination, err := startCluster(t).OpenDestination(t.Context(), "/", true)
 	require.NoError(t, err)
 	assertCopy(t, openLocal(t, destinationPath), destination, false)
 	copyInShards := func() (copiedCount, skippedCount int64) {

@@ -20,7 +20,7 @@ func TestDeletionOfTheSourceSnapshotEndsTheCopy(t *testing.T) {
 		require.NoError(t, err)
 		defer fileSystem.Close()
 		cluster, catalog := Cluster{FileSystem: fileSystem}, namedsnapshot.NewCatalog(kv)
-		root, err := cluster.OpenDestination(ctx, "/")
+		root, err := cluster.OpenDestination(ctx, "/", true)
 		require.NoError(t, err)
 		assertCopy(t, createSource(t, 1), root, false)
 		_, err = catalog.Create(ctx, "deleted")

@@ -44,7 +44,7 @@ func TestRecursiveCopy(t *testing.T) {
 				"flags": checkImmutableFlagAndAccessTimes, "shorter": checkWriteOfShorterInput, "aliases": checkUndeleteThroughAnotherPath,
 				"readers": checkUndeleteAdmitsNoReader, "unjoinable": checkUndeleteOfLinksThatCannotJoin, "setgid": checkUpdateKeepsSetGroupIDBit,
 				"sticky": checkUndeleteKeepsDirectoryWithIncompleteMode, "resumed": checkUpdateCompletesImmutableFlag, "subdirectory": checkUndeleteThroughSubdirectoryMounts,
-				"programs": checkUpdateKeepsPrograms,
+				"programs": checkUpdateKeepsPrograms, "symlinks": checkSymlinksInDestination,
 			}
 			for name, check := range checks {
 				if form == "mount" {
