@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/snapshotdir"
 )
 
@@ -56,6 +57,16 @@ func (l liveServer) CheckUnenforcedACL(header *fuse.InHeader, attributes *fs.Att
 func (liveServer) EncodeAttributes(attributes *fs.Attributes) (basic fuse.Attr, _ fuse.Statx) {
 	encodeStat(&basic, attributes.IsRegular(), attributes)
 	return basic, encodeStatx(&basic, attributes)
+}
+
+func (l liveServer) DeliverRead(input *fuse.ReadIn, inodeNumber uint64, data []byte) error {
+	if !l.server.mayFillMapping() {
+		return nil
+	}
+	return l.server.inspector.DeliverRead(caller.Request{
+		ThreadID: input.Pid, Device: l.server.connection.GetDevice(), Inode: inodeNumber,
+		Offset: int64(input.Offset), Length: int(input.Size), FileFlags: input.Flags,
+	}, data)
 }
 
 func (l liveServer) CopyFromSnapshot(input *fuse.CopyFileRangeIn, source *fs.SnapshotReader, length int64) (uint32, fuse.Status) {

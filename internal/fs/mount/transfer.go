@@ -69,14 +69,17 @@ func (s *server) deliverRead(ctx context.Context, handle *fileHandle, request ca
 	if endOffset := request.Offset + int64(len(data)); s.getCache(handle.node).ShowBytes(ctx, endOffset) == nil {
 		_ = s.mappings.ShowSize(ctx, handle.node.Inode, endOffset)
 	}
-	// The buffer can be a mapping, also of another mount, whose pinned pages an expiry drops.
-	// Where looking costs more than the read, only this mount's files count.
-	mayFillMapping := s.mappings.HasWritableFiles() || caller.CanQueryMappings() && s.mappings.HasOtherMountWritableFiles()
-	if !mayFillMapping {
+	if !s.mayFillMapping() {
 		return nil
 	}
 	copies.Apply()
 	return s.inspector.DeliverRead(request, data)
+}
+
+// mayFillMapping reports whether the buffer of a direct read can be a mapping, also of another mount, whose pinned
+// pages an expiry drops. Where looking costs more than the read, only this mount's files count.
+func (s *server) mayFillMapping() bool {
+	return s.mappings.HasWritableFiles() || caller.CanQueryMappings() && s.mappings.HasOtherMountWritableFiles()
 }
 
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {

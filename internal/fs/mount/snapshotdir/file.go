@@ -45,7 +45,11 @@ func (s *Server) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []
 	var length int
 	if status := serveHandle(s, &input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) (err error) {
 		length, err = handle.reader.ReadAt(ctx, destination, int64(input.Offset))
-		return err
+		// Only a direct read names a lock owner.
+		if err != nil || length == 0 || input.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+			return err
+		}
+		return s.live.DeliverRead(input, s.getInodeNumber(handle.node.getTimestamp(), handle.node.attributes.Inode), destination[:length])
 	}); !status.Ok() {
 		return nil, status
 	}

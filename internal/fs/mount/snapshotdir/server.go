@@ -47,6 +47,8 @@ type LiveServer interface {
 	// CheckUnenforcedACL fails a GETATTR after which a kernel that ignores ACLs could permit too much.
 	CheckUnenforcedACL(header *fuse.InHeader, attributes *fs.Attributes) error
 	EncodeAttributes(attributes *fs.Attributes) (fuse.Attr, fuse.Statx)
+	// DeliverRead precedes the reply data to the direct read input of the file whose st_ino is inodeNumber.
+	DeliverRead(input *fuse.ReadIn, inodeNumber uint64, data []byte) error
 	// CopyFromSnapshot serves input, whose destination is live, with length bytes of source.
 	CopyFromSnapshot(input *fuse.CopyFileRangeIn, source *fs.SnapshotReader, length int64) (uint32, fuse.Status)
 }
