@@ -26,3 +26,11 @@ func (m *Mount) InterceptPageUpdates(function func(evictPages func()) error) {
 func (m *Mount) SuspendCommits(inode uint64) (resume func()) {
 	return m.server.mappings.SuspendCommits(inode)
 }
+
+// SetRetentionTimeout replaces the time for which an expiry waits for the pipes of its dirty pages.
+func (m *Mount) SetRetentionTimeout(timeout time.Duration) {
+	m.server.mappings.SetRetentionTimeout(timeout)
+}
+
+// CountRetainedBlocks returns the number of those pipes.
+func (m *Mount) CountRetainedBlocks() int { return m.server.mappings.CountRetainedBlocks() }

@@ -71,16 +71,37 @@ func TestOpenElsewhereCommitsStoresFirst(t *testing.T) {
 	requireMapped(t, []byte("two"), otherMapping)
 }
 
+func (f *remoteFile) newCacheCountReader(t *testing.T) (readCount func() int64) {
+	client := f.cluster.NewClient()
+	return func() int64 {
+		value, err := client.Get(t.Context(), f.writer.GetInode(), schema.StatKey())
+		require.NoError(t, err)
+		return value.GetField(schema.StatFieldWritableCacheCount)
+	}
+}
+
+// The O_WRONLY descriptor keeps the page and its copy after the end of the first mapping (T510).
+func TestOpenElsewhereCommitsStoresToAPageOfAnEarlierMapping(t *testing.T) {
+	requireWritableMappings(t)
+	file := startRemoteFile(t)
+	file.write(t, []byte("old"), 0)
+	otherPath, readCount := file.startOtherMount(t), file.newCacheCountReader(t)
+	openFile(t, file.path, unix.O_WRONLY)
+	t.Run("first mapping", func(t *testing.T) {
+		_, mapping := mapForWriting(t, file.path, len("old"))
+		requireMapped(t, []byte("old"), mapping)
+	})
+	waitUntil(t, "the count is 0", func() bool { return readCount() == 0 })
+	_, mapping := mapForWriting(t, file.path, len("old"))
+	copyInKernel(t, mapping, []byte("new"))
+	requireContent(t, otherPath, []byte("new"))
+}
+
 func TestWritableMappingIsCountedUntilItsFileIsClosed(t *testing.T) {
 	requireWritableMappings(t)
 	file := startRemoteFile(t)
 	file.write(t, []byte("old"), 0)
-	client, before := file.cluster.NewClient(), getStatus(t, file.path)
-	readCount := func() int64 {
-		value, err := client.Get(t.Context(), file.writer.GetInode(), schema.StatKey())
-		require.NoError(t, err)
-		return value.GetField(schema.StatFieldWritableCacheCount)
-	}
+	readCount, before := file.newCacheCountReader(t), getStatus(t, file.path)
 	t.Run("mapped", func(t *testing.T) {
 		requireMapped(t, []byte("old"), mapFile(t, openFile(t, file.path, unix.O_RDONLY), len("old"), unix.PROT_READ, unix.MAP_SHARED))
 		require.Zero(t, readCount())

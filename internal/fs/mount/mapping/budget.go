@@ -149,8 +149,8 @@ func (f *mappedFile) discardEvictedCopies(ctx context.Context) {
 	}
 	err := f.callKernel(unix.O_RDONLY, func(descriptor int) error {
 		for offset := range isEvicted {
-			var status unix.Cachestat_t
-			if err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(blockLength)}, &status, 0); err != nil {
+			status, err := readCacheStatus(descriptor, offset, blockLength)
+			if err != nil {
 				return err
 			}
 			if status.Cache > 0 {

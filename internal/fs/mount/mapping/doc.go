@@ -14,7 +14,7 @@
 //     mount's copy of their page, and lie within the file (pagecopy.go, writeback.go).
 //  3. A page that can be dirty is updated in place, because a direct read may have pinned it as its
 //     buffer. Only an expiry, a truncation of the page or a failed commit drops it. At the limit on
-//     copies, those move to a local file instead (budget.go, spill.go).
+//     copies, those move to a local file instead (budget.go, spill.go). An expiry watches the pages that it drops (pinnedpages.go).
 //  4. The size of the mapping inode is a multiple of the page length, so the kernel zeroes nothing,
 //     and it covers the file. A page read beyond the file fails, which gives SIGBUS (size.go).
 //  5. A call on the main inode sees the earlier stores. Its handler calls Server.FlushStores before it
@@ -35,6 +35,6 @@
 //     A drop interrupts it, and waits only for the notifications and retrievals in progress.
 //  6. msync holds the inode lock, and waits for the updates of other mounts. A flush waits for that lock.
 //
-// Lock order: mappedFile.updateSlot, sizeMutex, commitLock or copyBudget.spillMutex, Server.mutex, mappedFile.mutex.
+// Lock order: mappedFile.updateSlot, sizeMutex, commitLock or copyBudget.spillMutex or retentionMutex, Server.mutex, mappedFile.mutex.
 // See journal/design/mapping-inode.md.
 package mapping

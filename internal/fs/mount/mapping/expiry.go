@@ -65,7 +65,10 @@ func (f *mappedFile) Expire() {
 	defer holdCount(&f.runningExpiryCount)()
 	f.recordDropRisk()
 	f.coverSize(unboundedSize)
+	watchPages := f.retainDirtyPages()
 	sequence := f.dropAllPages()
+	f.guardEntry.RecordDrop(startTime)
+	watchPages()
 	f.server.startStep(func(ctx context.Context) { f.discardCopies(ctx, sequence, selectEveryBlock) })
 }
 

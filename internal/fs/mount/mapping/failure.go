@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
 // SyncPoint is a call that makes the stores durable and visible.
@@ -74,6 +75,7 @@ func (f *mappedFile) recordFailureLocked(cause error) {
 
 // reportFailure returns the error of a call at point through handle, which may be nil.
 func (f *mappedFile) reportFailure(handle *Handle, point SyncPoint) error {
+	f.detectLostReads(pagereads.NewSuffix(0))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var cause error
@@ -104,6 +106,7 @@ func (s *Server) ForgetFailure(inode uint64) {
 		file.mutex.Lock()
 		defer file.mutex.Unlock()
 		file.forgetFailureLocked()
+		file.forgetRetainedPagesLocked(pagereads.NewSuffix(0))
 	}
 }
 

@@ -48,6 +48,8 @@ type mappedFile struct {
 	commitLock sync.RWMutex
 	// retrievalMutex orders the retrievals.
 	retrievalMutex sync.Mutex
+	// retentionMutex is held during each use of the pipes of retainedBlocks.
+	retentionMutex sync.Mutex
 
 	// mutex guards the other fields.
 	mutex   sync.Mutex
@@ -65,7 +67,7 @@ type mappedFile struct {
 	needsCopies bool
 	// isSharedMemory reports that a writable shared mapping has been seen since then.
 	isSharedMemory bool
-	// hasUncopiedPages reports that the kernel may cache a page without a copy.
+	// hasUncopiedPages reports that the kernel may cache a page without a copy, or from an earlier subscription.
 	hasUncopiedPages bool
 	pages            pageTable
 	sizeState
@@ -74,6 +76,7 @@ type mappedFile struct {
 	writebackState
 	flushState
 	publicationState
+	retentionState
 	// unseenFailure is nil, or a failure that no fsync or msync has reported. A sync through a later handle reports it too.
 	unseenFailure error
 }
@@ -165,6 +168,8 @@ func (f *mappedFile) removeReference() (content *fs.File) {
 	isLast := f.referenceCount == 0
 	if isLast {
 		f.discardCopiesLocked(f.pages.sequence, selectEveryBlock)
+		f.forgetRetainedPagesLocked(pagereads.NewSuffix(0))
+		f.recentBlockOffsets = nil
 		f.needsCopies, f.isSharedMemory, f.hasUncopiedPages = false, false, f.hasPages
 		if f.mayHaveStores.Swap(false) {
 			s.addWritableFileCount(-1)
@@ -240,15 +245,21 @@ func (s *Server) sweepClosedFiles(ctx context.Context) {
 
 // callKernel passes a new descriptor of the mapping inode to function, on an isolated thread. Each answered writeback has then arrived.
 func (f *mappedFile) callKernel(flags int, function func(descriptor int) error) error {
+	return f.runOnPooledThread(func() error { return f.useDescriptor(flags, function) })
+}
+
+func (f *mappedFile) runOnPooledThread(function func() error) error {
 	defer f.server.connection.WaitForHandover()
-	return fusedev.RunPooled(func() error {
-		descriptor, err := f.server.connection.OpenPath(f.path, flags)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(descriptor)
-		return function(descriptor)
-	})
+	return fusedev.RunPooled(function)
+}
+
+func (f *mappedFile) useDescriptor(flags int, function func(descriptor int) error) error {
+	descriptor, err := f.server.connection.OpenPath(f.path, flags)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	return function(descriptor)
 }
 
 // dropPages writes back and drops the pages of interval. It waits for no page read.

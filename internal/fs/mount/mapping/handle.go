@@ -39,6 +39,8 @@ type backingFile struct {
 	file *mappedFile
 	// handle is nil for the mount's own calls.
 	handle *Handle
+	// isInspection reports a descriptor of inspectPages.
+	isInspection bool
 }
 
 // OpenHandle returns once the cached pages of the file are current. After an error, it has called request.OnClose.
@@ -141,6 +143,8 @@ func (f *mappedFile) removeUser(handle *Handle) bool {
 		f.set.RemoveCache(f)
 		f.set, f.refreshedPeriod = nil, fs.CachePeriod{}
 		f.expiryCount++
+		// Only a page read tells the other clients and the guard about stores, and an O_WRONLY handle can keep the copies.
+		f.hasUncopiedPages = f.hasPages
 	}
 	return true
 }

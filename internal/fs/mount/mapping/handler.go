@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
 // directoryFlag turns the node ID of a file into that of its directory. A file has the path
@@ -80,11 +81,14 @@ func (h *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut)
 		return fuse.ENOENT
 	}
 	backing := backingFile{file: file, handle: file.claimHandle(input.Pid, input.Flags)}
+	if _, backing.isInspection = s.inspectingThreads.Load(input.Pid); backing.isInspection {
+		out.OpenFlags = fuse.FOPEN_NOFLUSH
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastID++
 	s.backingFiles[s.lastID] = backing
-	out.Fh, out.OpenFlags = s.lastID, fuse.FOPEN_KEEP_CACHE
+	out.Fh, out.OpenFlags = s.lastID, out.OpenFlags|fuse.FOPEN_KEEP_CACHE
 	return fuse.OK
 }
 
@@ -93,6 +97,9 @@ func (h *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	s, handleID := h.server, input.Fh
 	s.tasks.StartTask(func() {
 		backing := h.getBackingFile(handleID)
+		if backing.handle != nil && backing.handle.getAccessMode() == unix.O_RDWR {
+			backing.file.detectLostReads(pagereads.NewSuffix(0))
+		}
 		backing.file.waitUntilPublished()
 		ctx, cancel := s.config.NewContext(0)
 		defer cancel()
@@ -113,10 +120,14 @@ func (h *handler) getBackingFile(handleID uint64) backingFile {
 }
 
 func (h *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	backing := h.getBackingFile(input.Fh)
+	if backing.isInspection {
+		return nil, fuse.EIO
+	}
 	h.server.readCount.Add(1)
 	ctx, cancel := h.server.config.NewReadContext(input.Pid)
 	defer cancel()
-	if err := h.getBackingFile(input.Fh).readPages(ctx, destination, int64(input.Offset)); err != nil {
+	if err := backing.readPages(ctx, destination, int64(input.Offset)); err != nil {
 		return nil, h.getStatus(&input.InHeader, err)
 	}
 	return fuse.ReadResultData(destination), fuse.OK

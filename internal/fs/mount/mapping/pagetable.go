@@ -142,6 +142,14 @@ func (t *pageTable) hasCopy(offset int64) bool {
 	return block != nil || t.copies[offset] != nil
 }
 
+// isSuppliedUntil reports whether the page at offset has a copy whose last supply is not after sequence.
+func (t *pageTable) isSuppliedUntil(offset int64, sequence uint64) bool {
+	if block, index := t.findSpilledCopy(offset); block != nil {
+		return block.supplySequences[index] <= sequence
+	}
+	return t.copies[offset] != nil && t.copies[offset].supplySequence <= sequence
+}
+
 // truncateCopy records that the page at offset is beyond the end of the file.
 func (t *pageTable) truncateCopy(offset int64) {
 	if block, index := t.findSpilledCopy(offset); block != nil {

@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"context"
+	"hash/maphash"
 	"log/slog"
 	"maps"
 	"slices"
@@ -53,6 +54,7 @@ type Server struct {
 	served                chan struct{}
 	tasks                 *concurrent.Group
 	budget                copyBudget
+	retention             retentionBudget
 	dropSlots, flushSlots *semaphore.Weighted
 	// dropCount counts the running calls of dropAllPages. All files share the kernel's slots for
 	// writebacks, so only a few of those wait for their commits meanwhile.
@@ -69,6 +71,8 @@ type Server struct {
 	// readCount counts the page reads.
 	readCount        atomic.Uint64
 	storeInterceptor atomic.Pointer[func(nodeID uint64) error]
+	// inspectingThreads has a key for the ID of each thread that is in inspectPages.
+	inspectingThreads sync.Map
 	// isEnding is set by CommitLastStores.
 	isEnding atomic.Bool
 
@@ -105,7 +109,10 @@ func Start(config Config) (*Server, error) {
 	}
 	s.writableFiles.directory = controlDirectory
 	s.budget.maxPageCount.Store(computeMaxCopyCount())
+	s.retention.threadSlots, s.retention.seed = semaphore.NewWeighted(maxRetainingFileCount), maphash.MakeSeed()
+	s.SetRetentionTimeout(defaultRetentionTimeout)
 	tasks.StartTask(func() { s.watchFiles(lifetime) })
+	tasks.StartTask(func() { s.sweepRetainedBlocks(lifetime) })
 	tasks.StartTask(func() { s.sweepClosedFiles(lifetime) })
 	// Close must not wait for a scan, which can wait for a process that hangs in another filesystem.
 	go s.scanMappings(lifetime)
@@ -131,6 +138,7 @@ func (s *Server) Close(ctx context.Context) {
 		delete(s.backingFiles, id)
 		backing.close(ctx)
 	}
+	s.releaseBlocks(true)
 	_ = s.budget.spill.file.Close() // It can be nil, and nothing needs its bytes.
 	_ = s.writableFiles.directory.Close()
 }

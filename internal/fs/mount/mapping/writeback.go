@@ -59,6 +59,7 @@ func (f *mappedFile) writePages(credentials fs.Credentials, data []byte, offset 
 	retrieved, committed := make(chan struct{}), make(chan struct{})
 	f.mutex.Lock()
 	data = bytes.Clone(data)
+	f.recordDirtyPagesLocked(pagereads.Interval{Offset: offset, EndOffset: offset + int64(len(data))})
 	queued, ambiguousPages := f.queueStoresLocked(credentials, data, offset, fromWriteback)
 	f.writebacks, f.isSharedMemory = append(f.writebacks, committed), true
 	pending := f.beginRetrievalLocked(ambiguousPages)
