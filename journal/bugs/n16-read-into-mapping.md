@@ -29,12 +29,29 @@ Two attempts searched the entries of the process's rings, only around a missed r
 | Deliver the read if all matching entries name one buffer | It passed the test of N16. An independent test then reused the true entry while an idle ring held that of a completed read, and the mount overwrote synced bytes of that mapping (T405). `TestCompletedRingEntryGetsNoStore` shows that case. |
 | Give `EIO` if a matching entry names a shared mapping and an expiry overlaps the request | It stores nothing, but the same stale entry would fail a healthy read. A drop before the request arrives was still silent. |
 
-A delivery of the `O_DIRECT` reads of snapshots needs no guess. It was written, but its test did not finish, and it was not kept.
+## Reads of snapshots
 
-**Still open:** io_uring, those AIO calls, reads of snapshots or through overlayfs, and `O_DIRECT` reads of another filesystem. `TestRingReadIntoMappingSurvivesAnExpiry` is an expected failure. A prototype on a small FUSE server recovered such bytes:
+An `O_DIRECT` read of a snapshot is now delivered like that of a live file. `TestSnapshotReadIntoMappingSurvivesAnExpiry` shows it.
 
-1. It held the writeback of the first page of an invalidation, which has then unmapped its whole range.
-2. `POSIX_FADV_DONTNEED` evicted the pages without another reference.
-3. It spliced the others into a pipe, and compared them with their copies before each page read and sync.
+## An exact error from retained pages
 
-That was not built into the mount. It adds a second path for stores. A page that is read again before the direct read ends shows old bytes until the next comparison. And the guard of a stopped mount, which drops the pages first in the case of a stall, would need all of it too.
+Nothing but a direct read changes a page after its drop, and a pin dirties its page. So before its drop, an expiry splices the dirty blocks and those of the last 128 writebacks into pipes (`mapping/pinnedpages.go`). It hashes each page after the drop, and again at each sync point, before that page is read again, and at the end of the watch. A change is recorded as a failed writeback, unless the page's successor has been dirty, as it is after a delivery. No ring entry or descriptor is inspected, so the source of the read does not matter.
+
+`expiry_loses_pinned_read.py` with `TRIGGER=outage` lost 4,096 of 4,096 bytes silently before, and gave `EIO` in 3 of 3 runs afterwards. `TestConcurrentCallsLoseNoBytes`, which [the guessed error](../design/pinned-read-buffers.md) failed, passed 90 s with faults (one run).
+
+| Rejected by reasoning | Why |
+|---|---|
+| Find exactly the pinned pages: hold the first writeback of an invalidation, which has then unmapped its range, and evict the others with `POSIX_FADV_DONTNEED` | A prototype did that in 22 ms for 16 MiB. It is serial and needs a complete flush, while the writers wait only 0.17 s. A program can map the pages again meanwhile. |
+| Commit the changed bytes instead of the error | Each `write` and truncation would have to compare all retained pages first, up to 32 MiB, or the late commit would undo it. And a page that has been read again shows the old bytes until the next comparison. |
+| Compare with the mount's copy, which would close the interval between the drop and the first hash | An update can change the copy after the drop of its page, which would fail a healthy program. |
+
+**Cost.** The drop of a file that can have stores starts up to 10 ms later. A mount holds up to 256 pipes and 32 MiB of dropped pages, until they are rewritten, their file is closed, or it has been connected for a minute. Each sync point hashes those of its file meanwhile. By reading, one needless `EIO` is possible: the thread of a delivery is descheduled inside the kernel's copy of one page, for the whole drop.
+
+**Tests.** `TestSyncReportsRingReadIntoADroppedPage`, `TestExpiryFailsNoSyncAfterADeliveredRead`, `TestExpiryFailsNoSyncWithoutADirectRead`.
+
+**Still open.** The bytes are lost, and loads show the former ones until a sync point fails. `TestRingReadIntoMappingSurvivesAnExpiry` is an expected failure. The loss is still silent in these cases:
+
+- The guard drops the pages, because the mount is stopped or 40 ms late. It has no descriptor of a mapping inode, does not know the earlier writebacks, and would have to hand its pipes over. The script is an expected failure with `TRIGGER=stop`.
+- The read ends between the drop and the first hash, as a short read of a local disk does.
+- The page exceeds one of the bounds above.
+- The program stores to the same page before the read ends.

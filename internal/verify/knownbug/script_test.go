@@ -20,6 +20,7 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
+	"expiry_loses_pinned_read":   "N16",
 	"copy_after_outage_fails":    "T223",
 	"deadlock_across_two_mounts": "T235",
 }
@@ -40,6 +41,7 @@ var fixedBugIDs = map[string]string{
 	"stopped_mount_stale_mapping DIRTY_PAGE_COUNT=8192": "K15",
 	"killed_mount_shortens_committed_write":             "K13",
 
+	"expiry_loses_pinned_read TRIGGER=outage":         "N16",
 	"open_files_stall_mount":                          "U6",
 	"closed_file_refuses_flock":                       "U50",
 	"clone_credential_writes_original":                "T242",
