@@ -21,7 +21,7 @@ const maxNameAttemptCount = 4
 var errNameCollision = errors.New("the destination takes this name for another one that it has, as a case-insensitive filesystem does")
 
 func (c *copier) copyDirectory(ctx context.Context, t task) error {
-	if c.isDestinationRoot(t) {
+	if t.path != c.root.path && c.isDestinationRoot(t) { // In a second pass, the root of a clone looks like its original.
 		return errors.New("the directory is the destination, and cannot be copied into itself")
 	}
 	expected, err := c.readExpectedMetadata(ctx, t)

@@ -44,7 +44,7 @@ func TestRecursiveCopy(t *testing.T) {
 				"flags": checkImmutableFlagAndAccessTimes, "shorter": checkWriteOfShorterInput, "aliases": checkUndeleteThroughAnotherPath,
 				"readers": checkUndeleteAdmitsNoReader, "unjoinable": checkUndeleteOfLinksThatCannotJoin, "setgid": checkUpdateKeepsSetGroupIDBit,
 				"sticky": checkUndeleteKeepsDirectoryWithIncompleteMode, "resumed": checkUpdateCompletesImmutableFlag, "subdirectory": checkUndeleteThroughSubdirectoryMounts,
-				"programs": checkUpdateKeepsPrograms, "symlinks": checkSymlinksInDestination,
+				"programs": checkUpdateKeepsPrograms, "symlinks": checkSymlinksInDestination, "forms": checkShardsWithDifferentSnapshotPaths,
 			}
 			for name, check := range checks {
 				if form == "mount" {

@@ -444,3 +444,17 @@ func checkWriteOfShorterInput(t *testing.T, c *cluster, _, argument, mountedPath
 	require.Error(t, command.Wait())
 	assertContent(t, longer, mountedPath)
 }
+
+// T553
+func checkShardsWithDifferentSnapshotPaths(t *testing.T, c *cluster, localPath, _, mountedPath string) {
+	const fileCount = 60
+	runInDirectory(t, mountedPath, fmt.Sprintf("for index in $(seq %d); do touch first$index; ln first$index second$index; done", fileCount))
+	c.runClient("snapshot", "create", "forms")
+	defer c.runClient("snapshot", "delete", "forms")
+	for index, prefix := range []string{mountedPath, "nereid:/" + filepath.Base(mountedPath), mountedPath} {
+		c.runClient("cp", "-r", "--shard", fmt.Sprint(index+1, "/3"), prefix+"/.snapshots/forms", localPath)
+	}
+	entries, err := os.ReadDir(localPath)
+	require.NoError(t, err)
+	assert.Len(t, entries, 2*fileCount)
+}
