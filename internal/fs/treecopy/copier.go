@@ -221,7 +221,7 @@ func (t targetName) changeParent(change func() error) error {
 func (c *copier) isInShard(t task) bool {
 	key := path.Dir(t.path)
 	if t.source.LinkCount > 1 {
-		number := t.source.Inode // st_dev differs between machines.
+		number := t.source.Inode         // st_dev differs between machines.
 		if c.sourceOrigin.IsInSnapshot { // The difference omits the offset of fs.GetSnapshotInodeNumber, which only some paths have.
 			number = (number - c.root.source.Inode) % fs.RootInode
 		}
