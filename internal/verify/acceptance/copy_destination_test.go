@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func checkSymlinksInDestination(t *testing.T, c *cluster, localPath, argument, mountedPath string) {
@@ -46,4 +48,18 @@ func TestRecursiveCopyBelowDefaultACLWithoutOwnerBits(t *testing.T) {
 		require.NoError(t, err)
 		assert.Len(t, entries, 1)
 	}
+}
+
+func TestRecursiveCopyCreatesRealSnapshotsDirectoryInMount(t *testing.T) {
+	t.Parallel()
+	c, sourcePath := startCluster(t, 3, 1), t.TempDir()
+	runInDirectory(t, sourcePath, "mkdir .snapshots; echo content > .snapshots/file")
+	c.runClient("cp", "-r", sourcePath, "nereid:/cluster")
+	assertContent(t, []byte("content\n"), c.getMountPath(0, "cluster/.snapshots/file"))
+	runInDirectory(t, c.getMountPath(0, "mounted"), "true")
+	c.runClient("snapshot", "create", "first")
+	knownbug.ExpectFailure(t, "T557", func() error {
+		_, err := c.driver.RunCommand(nil, "cp", "-r", sourcePath, c.getMountPath(0, "mounted"))
+		return err
+	})
 }
