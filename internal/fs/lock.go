@@ -267,6 +267,9 @@ func (f *FileSystem) releaseScheduledLocks(ctx context.Context, open *openInode)
 // and needs the inode's semaphore.
 func (f *FileSystem) updateOwnLocks(ctx context.Context, open *openInode, sessionID uint64, change func(*attempt, locktable.Table) (locktable.Table, error)) (locktable.Table, int64, error) {
 	released := f.openTable.listScheduledReleases(open, f.session.id.Load())
+	if err := f.waitForGuardedChanges(ctx, open); err != nil {
+		return nil, 0, err
+	}
 	var table locktable.Table
 	var timestamp int64
 	outcome, err := f.runTransaction(ctx, open.inode, func(a *attempt) error {

@@ -60,6 +60,8 @@ type openInode struct {
 	holders []lockHolder
 	// scheduledReleases are applied by the next change of the lock table.
 	scheduledReleases []lockRelease
+	// guardedInodes have had a change with an unknown outcome while this inode had holders. See FileSystem.RetainLocksUntilSettled.
+	guardedInodes []uint64
 	// sharedMemory is reset by the last close. A mount drops the earlier pages at the next open with O_RDWR.
 	sharedMemory sharedMemoryState
 }

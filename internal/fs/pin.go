@@ -66,6 +66,9 @@ func (f *FileSystem) settleInode(ctx context.Context, open *openInode) error {
 	}
 	// Maintenance releases the pins of an expired session.
 	if sessionID == f.session.id.Load() {
+		if err := f.waitForGuardedChanges(ctx, open); err != nil {
+			return err
+		}
 		if err := f.releasePin(ctx, sessionID, open.inode); err != nil {
 			return err
 		}

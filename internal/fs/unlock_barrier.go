@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -54,4 +55,34 @@ func (file *File) waitBeforeUnlock(isSelected func(lockHolder) bool) {
 	for _, done := range pending {
 		<-done
 	}
+}
+
+// RetainLocksUntilSettled follows a call that changes inode, and precedes its return. If its commit may still take effect,
+// each lock that this client holds now outlasts that commit, as a lock on inode itself does: an unlock waits and can time
+// out, and a close leaves its release scheduled. DelayUnlocks does not suffice, because the outage can be of any duration.
+func (f *FileSystem) RetainLocksUntilSettled(inode uint64) {
+	if !f.kv.HasUnknownOutcome(inode) {
+		return
+	}
+	f.openTable.mutex.Lock()
+	defer f.openTable.mutex.Unlock()
+	for _, open := range f.openTable.inodes {
+		if len(open.holders) > 0 && !slices.Contains(open.guardedInodes, inode) {
+			open.guardedInodes = append(open.guardedInodes, inode)
+		}
+	}
+}
+
+// waitForGuardedChanges precedes each change of this client's locks on open.
+func (f *FileSystem) waitForGuardedChanges(ctx context.Context, open *openInode) error {
+	f.openTable.mutex.Lock()
+	open.guardedInodes = slices.DeleteFunc(open.guardedInodes, func(inode uint64) bool { return !f.kv.HasUnknownOutcome(inode) })
+	inodes := slices.Clone(open.guardedInodes)
+	f.openTable.mutex.Unlock()
+	for _, inode := range inodes {
+		if err := f.kv.WaitForUnknownOutcomes(ctx, inode); err != nil {
+			return err
+		}
+	}
+	return nil
 }

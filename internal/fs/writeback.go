@@ -46,6 +46,7 @@ func (file *File) WriteChanges(ctx context.Context, credentials Credentials, dat
 	if err != nil {
 		return err
 	}
+	defer file.fileSystem.RetainLocksUntilSettled(file.GetInode())
 	return file.writeRuns(ctx, credentials, &changedBytes{data: data, offset: offset, runs: findChangedRuns(data, base)})
 }
 

@@ -79,6 +79,16 @@ func (s *unsettledSet) waitForGroup(ctx context.Context, group uint64) error {
 	return nil
 }
 
+// HasUnknownOutcome reports whether a failed commit of this client on group may still take effect.
+func (c *Client) HasUnknownOutcome(group uint64) bool { return c.unsettled.hasGroup(group) }
+
+// WaitForUnknownOutcomes returns once none of the commits that have failed so far on group can still take effect.
+func (c *Client) WaitForUnknownOutcomes(ctx context.Context, group uint64) error {
+	ctx, cancel := clock.WithCallTimeout(ctx, c.timeout)
+	defer cancel()
+	return c.unsettled.waitForGroup(ctx, group)
+}
+
 // SettleInBackground aborts transaction unless it is decided.
 // The client's later calls on its groups wait until its outcome is final.
 func (c *Client) SettleInBackground(transaction *wire.Transaction) {
