@@ -8,12 +8,18 @@ import (
 	"encoding/binary"
 	"fmt"
 	"syscall"
+	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/acl"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
+
+// ACLSettingLifetime is how long a client may rely on a read that has found ACLs disabled, from the start of that read.
+// The setting has no read leases, so EnableACLs returns only after that time.
+const ACLSettingLifetime = time.Second
 
 // EnableACLs lets inodes have ACLs. Nothing reverses it, because a snapshot or any file can then have one.
 // It is off by default because a mount that enforces ACLs gets one more request for each permission check
@@ -22,8 +28,11 @@ func (f *FileSystem) EnableACLs(ctx context.Context, credentials Credentials) er
 	if !credentials.isAdministrator() {
 		return fmt.Errorf("user %d is not root, and may not enable ACLs: %w", credentials.UserID, syscall.EPERM)
 	}
-	_, err := f.kv.CommitIdempotent(ctx, BuildACLEnabling())
-	return err
+	if _, err := f.kv.CommitIdempotent(ctx, BuildACLEnabling()); err != nil {
+		return err
+	}
+	clock.Sleep(ctx, ACLSettingLifetime)
+	return nil
 }
 
 // BuildACLEnabling returns the operation of EnableACLs.

@@ -10,6 +10,10 @@
 
 **Cost.** One read of the directory's permissions for each of those lookups, until the mount is restarted.
 
-**What remains.** In the same race, `access` and `chdir` can still succeed wrongly. They reveal and change nothing.
+**Second fix** (`decideAccessCheck`). No request follows the check of `access` or `chdir`, so those still succeeded in that race. Their `GETATTR` now fails if the attributes that it has read deny the call.
 
-**Test.** `TestMountThatPrecedesACLsDoesNotGiveANewMaskToTheGroup` fails without the fix.
+That needs the caller's system call. Reading it for each `GETATTR` of a user other than the owner took a `stat` of a path with four components from 194, 205 and 192 µs to 218, 316 and 340 µs, on a saturated machine. So a mount does that only if ACLs may be enabled. A read lease on that setting failed, because system groups have none. While such users call, the mount instead reads the setting once a second, and `acl enable` returns one second after its commit.
+
+**What remains.** Uninspectable callers, whose `GETATTR` equals that of `stat`. By reading, also a race with both a `chown` and a `setfacl`, since the owner and root are not inspected. Those calls reveal and change nothing.
+
+**Tests.** `TestMountThatPrecedesACLsDoesNotGiveANewMaskToTheGroup` and `TestMountThatPrecedesACLsGivesNoNewMaskToAccessOrChdir` fail without their fixes. `TestMountThatPrecedesACLsGivesNoNewMaskToUninspectableAccess` is the expected failure.

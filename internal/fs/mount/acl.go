@@ -8,13 +8,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/acl"
 )
+
+// aclSetting is what a mount that does not enforce ACLs knows of their later enabling.
+type aclSetting struct {
+	// disabledUntil is nil before the first read.
+	disabledUntil atomic.Pointer[clock.Instant]
+	// isReadStarted stays set once ACLs are enabled.
+	isReadStarted atomic.Bool
+}
 
 // getACL serves the GETXATTR request of an ACL.
 func (s *server) getACL(header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
@@ -89,6 +99,43 @@ func (s *server) repeatSearchCheck(ctx context.Context, header *fuse.InHeader, d
 		return err
 	}
 	return getUncheckedCredentials(header).CheckSearch(attributes)
+}
+
+// decideAccessCheck fails the GETATTR with header if attributes deny its call of access or chdir. No later request
+// repeats their check, and any inode can get its first ACL between this reply and the kernel's use of its cached mode.
+func (s *server) decideAccessCheck(header *fuse.InHeader, attributes *fs.Attributes) error {
+	if s.enforcesACLs || header.Uid == 0 || header.Uid == attributes.UserID || s.isOwnThread(header) || !s.mayHaveACLs() {
+		return nil
+	}
+	check := s.inspector.FindAccessCheck(header.Pid)
+	if check.Mode == 0 {
+		return nil
+	}
+	requester := &requestCaller{Caller: header.Caller}
+	if err := requester.getCredentials().CheckAccess(check.Mode, attributes); err != nil && requester.isInspectable() && s.inspector.IsDecidedByRequest(check) {
+		return err
+	}
+	return nil
+}
+
+// mayHaveACLs spares a cluster without ACLs the inspection of each GETATTR. It waits for no node.
+func (s *server) mayHaveACLs() bool {
+	setting := &s.aclSetting
+	if expiry := setting.disabledUntil.Load(); expiry != nil && clock.Now().Before(*expiry) {
+		return false
+	}
+	if setting.isReadStarted.CompareAndSwap(false, true) {
+		s.cacheTasks.StartTask(func() {
+			expiry := clock.Now().Add(fs.ACLSettingLifetime)
+			isEnabled, err := s.fileSystem.AreACLsEnabled(s.ctx)
+			if err == nil && !isEnabled {
+				setting.disabledUntil.Store(&expiry)
+			}
+			clock.Sleep(s.ctx, expiry.Sub(clock.Now()))
+			setting.isReadStarted.Store(isEnabled)
+		})
+	}
+	return true
 }
 
 // changeACL serves a SETXATTR of an ACL, or its REMOVEXATTR if value is empty.

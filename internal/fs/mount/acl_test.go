@@ -17,6 +17,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/acl"
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -78,9 +79,14 @@ type aclFixture struct {
 	aclRequestCount                    atomic.Int64
 	// beforeAttributesReply runs for a GETATTR of otherUserID, except of the root.
 	beforeAttributesReply atomic.Pointer[func()]
+	// hidesOtherUser makes that caller uninspectable.
+	hidesOtherUser atomic.Bool
 }
 
 func (f *aclFixture) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if input.Uid == otherUserID && f.hidesOtherUser.Load() {
+		input.Pid = 0
+	}
 	status := f.RawFileSystem.GetAttr(cancel, input, out)
 	if input.Uid == otherUserID && input.NodeId != fuse.FUSE_ROOT_ID {
 		runHookOnce(&f.beforeAttributesReply)
@@ -210,6 +216,52 @@ func TestMountThatPrecedesACLsPermitsNoMoreThanThey(t *testing.T) {
 }
 
 // The kernel checks the mode of the latest reply, which is the owner's.
+// callBesideFirstACL returns the result of call on a private directory of a mount that precedes ACLs. The kernel caches
+// the mask of its first ACL between the GETATTR and the check of that call, whose user is only in the owning group.
+func callBesideFirstACL(t *testing.T, hidesCaller bool, call func(directory int) error) (err error) {
+	f := newACLFixture(t, false)
+	runAsUser(t, otherUserID, nil, func() { assert.NoError(t, checkReadAccess(f.root)) }) // The mount reads the former setting.
+	require.NoError(t, f.remote.EnableACLs(t.Context(), fs.Credentials{}))
+	require.NoError(t, errors.Join(unix.Mkdirat(f.root, "private", 0o700), unix.Fchownat(f.root, "private", 0, testGroupID, 0)))
+	directory := openFile(t, fmt.Sprintf("/proc/self/fd/%d/private", f.root), unix.O_PATH)
+	var status unix.Stat_t
+	require.NoError(t, unix.Fstat(directory, &status))
+	f.hidesOtherUser.Store(hidesCaller)
+	f.beforeAttributesReply.Store(new(func() {
+		f.setRemoteACL(status.Ino, acl.AccessName, encodeUserACL(7))
+		assert.NoError(t, unix.Fstat(directory, &status))
+	}))
+	runAsUser(t, otherUserID, []int{testGroupID}, func() {
+		if assert.NoError(t, unix.Unshare(unix.CLONE_FS)) {
+			err = call(directory)
+			assert.NoError(t, unix.Chdir("/"))
+		}
+	})
+	require.Nil(t, f.beforeAttributesReply.Load())
+	return err
+}
+
+func checkReadAccess(directory int) error {
+	return unix.Faccessat2(directory, "", unix.R_OK, unix.AT_EMPTY_PATH|unix.AT_EACCESS)
+}
+
+// T238
+func TestMountThatPrecedesACLsGivesNoNewMaskToAccessOrChdir(t *testing.T) {
+	requireKernelStacks(t)
+	for name, call := range map[string]func(directory int) error{
+		"access": checkReadAccess,
+		"fchdir": unix.Fchdir,
+		"chdir":  func(directory int) error { return unix.Chdir(fmt.Sprint("/proc/thread-self/fd/", directory)) },
+	} {
+		t.Run(name, func(t *testing.T) { require.ErrorIs(t, callBesideFirstACL(t, false, call), unix.EACCES) })
+	}
+}
+
+func TestMountThatPrecedesACLsGivesNoNewMaskToUninspectableAccess(t *testing.T) {
+	err := callBesideFirstACL(t, true, checkReadAccess)
+	knownbug.ExpectFailure(t, "T238", func() error { return compareErrno(unix.EACCES, err) })
+}
+
 func TestMountThatPrecedesACLsDoesNotGiveANewMaskToTheGroup(t *testing.T) {
 	f := newACLFixture(t, false)
 	require.NoError(t, f.remote.EnableACLs(t.Context(), fs.Credentials{}))

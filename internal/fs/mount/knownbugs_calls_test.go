@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
@@ -63,4 +64,28 @@ func TestLateRevalidationOfUninspectableCallerKeepsRenamedDirectoryAttached(t *t
 func TestMovedMountPointResolvesWhileFormerParentStaysLocked(t *testing.T) {
 	err := callDuringLockOfFormerParent(t, accessMovedMarker, func() bool { return false })
 	knownbug.ExpectFailure(t, "T142", func() error { return err })
+}
+
+// compareErrno returns nil if err is expected.
+func compareErrno(expected unix.Errno, err error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return fmt.Errorf("the result is %v instead of %w", err, expected) //nolint:errorlint // err can be nil.
+}
+
+// The kernel sends the same GETATTR for access as for stat, and FUSE cannot give it the flag.
+func TestAccessOfUninspectableCallerDeniesWritesToImmutableFile(t *testing.T) {
+	path, _ := startHiddenUserPair(t).getPaths("file")
+	descriptor := openFile(t, path, unix.O_RDONLY|unix.O_CREAT)
+	require.NoError(t, errors.Join(unix.Fchmod(descriptor, 0o666), setImmutableFlag(descriptor)))
+	knownbug.ExpectFailure(t, "T422", func() (err error) {
+		runAsUser(t, hiddenUserID, nil, func() { err = unix.Faccessat2(descriptor, "", unix.W_OK, unix.AT_EMPTY_PATH|unix.AT_EACCESS) })
+		return compareErrno(unix.EPERM, err)
+	})
+}
+
+func setImmutableFlag(descriptor int) error {
+	const immutableFlag = 0x10
+	return unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, immutableFlag)
 }

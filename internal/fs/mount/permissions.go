@@ -109,6 +109,9 @@ func (s *server) preparePermissionCheck(ctx context.Context, header *fuse.InHead
 	if err := s.checkWriteAccess(header, attributes); err != nil {
 		return err
 	}
+	if err := s.decideAccessCheck(header, attributes); err != nil {
+		return err
+	}
 	return s.syncPermissions(ctx, header, target)
 }
 

@@ -64,8 +64,11 @@ type server struct {
 	endOnce sync.Once
 	// allowsSplitCalls is Config.AllowSplitCalls.
 	allowsSplitCalls bool
+	// isSnapshotMount reports that Config.SnapshotName is set.
+	isSnapshotMount bool
 	// enforcesACLs reports that the kernel evaluates ACLs. It is set before the first request.
 	enforcesACLs bool
+	aclSetting   aclSetting
 
 	// ctx is the parent of every request's context, and cancel ends it.
 	ctx        context.Context
@@ -101,6 +104,7 @@ func newServer(config Config, connection *fusedev.Connection, gate *readgate.Gat
 		gateStarted:      make(chan struct{}),
 		inspector:        caller.NewInspector(limits),
 		allowsSplitCalls: config.AllowSplitCalls,
+		isSnapshotMount:  config.SnapshotName != "",
 		logger:           logger,
 		slowLog:          slowlog.New(logger),
 		kernel:           kernel,

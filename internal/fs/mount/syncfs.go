@@ -12,7 +12,8 @@ import (
 
 // addSyncBarrier sets s.syncBarrier if the mount can have stores, and returns the handler that replaces next.
 func (s *server) addSyncBarrier(next fuse.RawFileSystem) (_ fuse.RawFileSystem, err error) {
-	if s.mappings == nil || s.connection.IsReadOnly() {
+	// Flags.IsReadOnly does not exclude stores, because a remount can clear it.
+	if s.mappings == nil || s.fileSystem.IsReadOnly() || s.isSnapshotMount {
 		return next, nil
 	}
 	s.syncBarrier, err = syncbarrier.New(syncbarrier.Config{

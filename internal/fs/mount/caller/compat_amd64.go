@@ -15,6 +15,9 @@ var nativeNumbers = map[int64]int64{
 	377: unix.SYS_COPY_FILE_RANGE, 378: unix.SYS_PREADV2, 379: unix.SYS_PWRITEV2,
 }
 
+// compatCheckingCalls is checkingCalls for i386.
+var compatCheckingCalls = map[int64]checkingCall{12: chdirCall, 33: accessCall, 133: chdirCall, 307: accessAtCall}
+
 // translateCompatCall returns the native form of a 32-bit call, and any other call unchanged.
 func translateCompatCall(call systemCall) systemCall {
 	number, isCompat := nativeNumbers[call.number]

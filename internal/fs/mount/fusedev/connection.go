@@ -198,9 +198,6 @@ func (c *Connection) GetMountPoint() string { return c.mountPoint }
 // GetMaxRequestLength returns Options.MaxRequestLength.
 func (c *Connection) GetMaxRequestLength() int { return c.options.MaxRequestLength }
 
-// IsReadOnly returns Options.Flags.IsReadOnly.
-func (c *Connection) IsReadOnly() bool { return c.options.Flags.IsReadOnly }
-
 // IsConnected reports whether the kernel has yet to end the connection.
 func (c *Connection) IsConnected() bool {
 	c.mutex.Lock()
