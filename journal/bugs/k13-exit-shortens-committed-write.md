@@ -16,4 +16,4 @@ A prototype with only those replies failed in 2 of 2 plain kills. The mount spen
 
 **What remains.** A kill of the guard too, and kernels before 6.9, which cannot resend a request that the mount has read. The guard would need its ID.
 
-**Tests.** `TestUnmountLetsCommittedLongWriteReturnItsLength`, `TestKilledMountLetsCommittedLongWriteReturnItsLength`, `TestBuffersOfReadersArePopulatedUntilRelease`, and the script `killed_mount_shortens_committed_write`.
+**Tests.** `TestUnmountLetsCommittedLongWriteReturnItsLength`, `TestKilledMountLetsCommittedLongWriteReturnItsLength`, `TestBuffersOfReadersArePopulatedUntilRelease`, and the script `killed_mount_shortens_committed_write`. `TestMountThatIsKilledWithItsGuardLetsCommittedLongWriteReturnItsLength` is the expected failure.

@@ -14,4 +14,4 @@
 
 **Not covered.** A link on another filesystem that leads through `/proc/PID/cwd/..`, in a `rename` or as the last step of `chmod` and similar calls. The mount sees neither the link nor a literal `..`. It was not tried.
 
-**Tests.** `TestNoKindOfCallReachesFormerParent` and `Test32BitProgramNeverReachesFormerParent` fail without the fix.
+**Tests.** `TestNoKindOfCallReachesFormerParent` and `Test32BitProgramNeverReachesFormerParent` fail without the fix. `Test32BitProgramUsesMovedDirectoryWhileFormerParentIsLocked` is the expected failure of the cost.

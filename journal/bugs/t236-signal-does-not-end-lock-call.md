@@ -10,4 +10,4 @@
 
 **Cost.** After `EINTR`, other clients can wait for the lock until the mount's next round of pins after the outage.
 
-**Tests.** `TestInterruptionEndsALockCallInAnOutageAndLeavesNoLock` and `TestAbandonedLockConversionEndsInAnOutageAndIsReleasedByClose`.
+**Tests.** `TestInterruptionEndsALockCallInAnOutageAndLeavesNoLock` and `TestAbandonedLockConversionEndsInAnOutageAndIsReleasedByClose`. `TestInterruptionEndsALockConversionInAnOutage` is the expected failure.

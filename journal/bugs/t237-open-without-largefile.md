@@ -8,4 +8,4 @@
 
 **What remains.** The open gives `EIO` if the file ends in the last page below 2 GiB, or if an expiry falls between the reply and the kernel's open of the backing file.
 
-**Test.** `TestOpenWithoutLargeFileFlagSucceedsForASmallFile`.
+**Test.** `TestOpenWithoutLargeFileFlagSucceedsForASmallFile`. `TestOpenWithoutLargeFileFlagSucceedsInLastPageBelowLimit` is the expected failure.

@@ -12,4 +12,4 @@
 
 A tester then found that an `open` and a `sendfile` returned old bytes after 2 of 15 pauses of the mount: a renewal had preceded the expiry. The subscription now counts its lapses, and each requires a whole refresh.
 
-**Tests.** `TestRenewalAfterLapseDoesNotCoverOldPages`, `TestOpenDoesNotWaitForBlockedRefresh`, `TestStatAfterOwnWritebackDropsNoPage`.
+**Tests.** `TestRenewalAfterLapseDoesNotCoverOldPages`, `TestOpenDoesNotWaitForBlockedRefresh`, `TestStatAfterOwnWritebackDropsNoPage`. The rest, before Linux 6.12, has the expected failure `TestLookupDoesNotWaitForPageReadWithoutMappingInodes`, which adapts a mount to such a kernel.

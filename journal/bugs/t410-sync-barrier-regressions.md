@@ -10,6 +10,6 @@
 
 The tester also saw one kernel warning from `fuse_evict_inode` in 60 exits under `syncfs` load, and could not repeat it. By reading, a kill let the write make the inode dirty after another thread's close had cleaned it. One thread now does both. No test forces that order.
 
-**T415.** A mount hung at its start, once, in another test: a `CREATE` held the root directory's lock and waited for the start, whose lookups of the hidden files needed that lock. Opens now proceed before those lookups, and only an activation waits for them. No test forces that order.
+**T415.** A mount hung at its start, once, in another test: a `CREATE` held the root directory's lock and waited for the start, whose lookups of the hidden files needed that lock. Opens now proceed before those lookups, and only an activation waits for them. `TestMountStartsDuringCreationInItsRoot` forces that order, and hangs without the fix.
 
-**Open: T414.** Linux 6.12 makes `sync` wait for the flusher of each FUSE mount, so a stopped mount with an active barrier blocks it. Linux 7.3 only wakes that flusher, and so no test shows it there. The guard could answer the `SETATTR`, but only by reading every request before it in the main connection's queue, whose callers even SIGKILL then no longer ends. That was not built. The barrier's descriptor also makes `mount -o remount,ro` give `EBUSY` for 0.1 s after the last mapping.
+**Open: T414.** Linux 6.12 makes `sync` wait for the flusher of each FUSE mount, so a stopped mount with an active barrier blocks it. Linux 7.3 only wakes that flusher, and so no test shows it there. The guard could answer the `SETATTR`, but only by reading every request before it in the main connection's queue, whose callers even SIGKILL then no longer ends. That was not built. The barrier's descriptor also makes `mount -o remount,ro` give `EBUSY` for 0.1 s after the last mapping. `TestReadOnlyRemountSucceedsAfterLastWritableMapping` is the expected failure of that.

@@ -19,4 +19,4 @@ The mark is an entry of the lock table with a new type, and covers no byte. Exis
 
 **What remains.** The former race, if the last reference is a mapping or an asynchronous call instead of a descriptor, if the `RELEASE` takes over 100 ms to reach its handler, or if the release takes over 5 s.
 
-**Tests.** `TestLockOfClosedFileRefusesNoRequest`, `TestChildOfLockHolderExecutesAndKeepsTheLock` and `TestAnnouncedClose*`.
+**Tests.** `TestLockOfClosedFileRefusesNoRequest`, `TestChildOfLockHolderExecutesAndKeepsTheLock` and `TestAnnouncedClose*`. The expected failures are `TestLockOfClosedFileRefusesNoRequestBeforeLateRelease` and `TestLockOfUnmappedFileRefusesNoRequest`.

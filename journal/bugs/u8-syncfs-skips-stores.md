@@ -22,4 +22,4 @@
 
 **Cost.** About 20 local requests at the first writable mapping and at each writeback. The kernel's periodic writeback now commits the stores too. While the machine has many dirty pages, the flusher repeats the writeback without a pause, so the mount delays those replies by up to 0.2 s.
 
-**Tests.** `syncfs_test.go` in `fs/mount`.
+**Tests.** `syncfs_test.go` in `fs/mount`. The expected failures there are `TestSyncfsFailsIfItsMountIsKilledWithItsGuard` and `TestSyncfsAfterForcedUnmountFollowsTheStores`.

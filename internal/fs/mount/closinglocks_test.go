@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // releaseDelayer holds each RELEASE until the channel in resumed is closed.
@@ -66,4 +69,46 @@ func TestChildOfLockHolderExecutesAndKeepsTheLock(t *testing.T) {
 		require.NoError(t, exec.Command("true").Run())
 		require.ErrorIs(t, unix.Flock(contender, unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
 	})
+}
+
+// tryLockBeforeRelease returns the result of flock on another mount, while the RELEASE that follows dropLastReference is delayed.
+func tryLockBeforeRelease(t *testing.T, adapt func(*kernelprobe.Behavior, *mount.Config), dropLastReference func(holder int)) error {
+	delayer, resumed := &releaseDelayer{}, make(chan struct{})
+	file, mountPoint := startRemoteFile(t), t.TempDir()
+	startMountWith(t, mount.NewAdaptedStart(adapt, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		delayer.RawFileSystem = handler
+		return delayer
+	}), openFileSystem(t, file.cluster), mountPoint)
+	holder, contender := openDescriptor(t, mountPoint+"/file", unix.O_RDONLY), openFile(t, file.path, unix.O_RDWR)
+	require.NoError(t, unix.Flock(holder, unix.LOCK_EX))
+	delayer.resumed.Store(&resumed)
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	dropLastReference(holder)
+	err := unix.Flock(contender, unix.LOCK_EX|unix.LOCK_NB)
+	resume()
+	require.NoError(t, unix.Flock(contender, unix.LOCK_EX))
+	return err
+}
+
+func TestLockOfClosedFileRefusesNoRequestBeforeLateRelease(t *testing.T) {
+	err := tryLockBeforeRelease(t, nil, func(holder int) { require.NoError(t, unix.Close(holder)) })
+	knownbug.ExpectFailure(t, "U50", func() error { return err })
+}
+
+func disableMappingInodes(behavior *kernelprobe.Behavior, _ *mount.Config) {
+	behavior.HasMappingInodes = false
+}
+
+// The kernel sends no FLUSH for munmap. With mapping inodes, the same RELEASE uses their connection, which a test cannot delay.
+func TestLockOfUnmappedFileRefusesNoRequest(t *testing.T) {
+	err := tryLockBeforeRelease(t, disableMappingInodes, func(holder int) {
+		mapping, err := unix.Mmap(holder, 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(holder))
+		waitUntil(t, "the close is withdrawn", func() bool { return !isFunctionRunning("announceClose") })
+		require.False(t, isFunctionRunning("releaseDelayer"))
+		require.NoError(t, unix.Munmap(mapping))
+	})
+	knownbug.ExpectFailure(t, "U50", func() error { return err })
 }

@@ -3,15 +3,20 @@ package mount_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func build32BitProgram(t *testing.T, name string) (programPath string) {
@@ -114,4 +119,71 @@ func Test32BitProgramNeverReachesFormerParent(t *testing.T) {
 		}
 		require.DirExists(t, mounts[1]+"/parent/sibling")
 	})
+}
+
+// start32BitCaller returns a function that makes a call of testdata/call32. It must precede the mounts of this process, with which a fork can deadlock.
+func start32BitCaller(t *testing.T) (runCall func(name, path string) error) {
+	requireGoToolchain(t)
+	requireFUSE(t)
+	command := exec.Command(build32BitProgram(t, "call32"))
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _, _ = input.Close(), command.Wait() })
+	return func(name, path string) error {
+		var errno unix.Errno
+		assert.NoError(t, errors.Join(getError(fmt.Fprintln(input, name, path)), getError(fmt.Fscanln(output, &errno))))
+		if errno == 0 {
+			return nil
+		}
+		return errno
+	}
+}
+
+// T422
+func TestAccessOf32BitProgramDeniesWritesToImmutableInodes(t *testing.T) {
+	requireKernelStacks(t)
+	runCall := start32BitCaller(t)
+	directory, _ := startMountPair(t).getPaths("directory")
+	require.NoError(t, os.Mkdir(directory, 0o755))
+	writeFile(t, directory+"/writable", nil)
+	require.NoError(t, setImmutableFlag(openFile(t, directory+"/immutable", unix.O_RDONLY|unix.O_CREAT)))
+	require.NoError(t, setImmutableFlag(openFile(t, directory, unix.O_RDONLY)))
+	for _, name := range []string{"access", "faccessat"} {
+		assert.ErrorIs(t, runCall(name, directory), unix.EPERM, name)
+		assert.ErrorIs(t, runCall(name, directory+"/immutable"), unix.EPERM, name)
+		assert.NoError(t, runCall(name, directory+"/writable"), name)
+	}
+}
+
+func TestStatWithoutLargeFileSupportSucceeds(t *testing.T) {
+	runCall := start32BitCaller(t)
+	path, _ := startMountPair(t).getPaths("file")
+	writeFile(t, path, nil)
+	require.NoError(t, runCall("stat", "/dev/null"))
+	knownbug.ExpectFailure(t, "T473", func() error { return runCall("stat", path) })
+}
+
+func TestOpenWithoutLargeFileFlagSucceedsInLastPageBelowLimit(t *testing.T) {
+	requireWritableMappings(t)
+	runCall := start32BitCaller(t)
+	path, _ := startMountPair(t).getPaths("file")
+	writeFile(t, path, nil)
+	require.NoError(t, runCall("open", path))
+	require.NoError(t, os.Truncate(path, math.MaxInt32))
+	knownbug.ExpectFailure(t, "T237", func() error { return runCall("open", path) })
+}
+
+func Test32BitProgramUsesMovedDirectoryWhileFormerParentIsLocked(t *testing.T) {
+	runCall := start32BitCaller(t)
+	mounts, filter := startSidecarPair(t)
+	_, moved := openMovedDirectory(t, mounts, "parent")
+	childPath, results := fmt.Sprintf("/proc/%d/fd/%d/child", os.Getpid(), moved), make(chan error, 1)
+	filter.beforeChange.Store(new(func() { results <- runCall("access", childPath) }))
+	require.NoError(t, unix.Mkdir(mounts[0]+"/parent/new", 0o755))
+	require.Len(t, results, 1)
+	require.NoError(t, runCall("access", childPath))
+	knownbug.ExpectFailure(t, "T234", func() error { return <-results })
 }

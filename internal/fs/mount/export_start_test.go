@@ -58,3 +58,8 @@ func NewInterceptedStart(intercept func(fuse.RawFileSystem) fuse.RawFileSystem) 
 		config.AllowSplitCalls = true
 	}, intercept)
 }
+
+// SuspendBarrierDeactivation keeps the sync barrier active until resume.
+func (m *Mount) SuspendBarrierDeactivation() (resume func()) {
+	return m.server.syncBarrier.SuspendDeactivation()
+}

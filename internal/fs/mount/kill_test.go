@@ -74,6 +74,19 @@ func findGuard(t *testing.T, processID int) int {
 	return guardID
 }
 
+// killGuardOfStoppedMount stops server first, which would otherwise replace its guard.
+// A thread in an uninterruptible wait does not stop, so this waits only for the others, which include the guard's supervisor.
+func killGuardOfStoppedMount(t *testing.T, server *exec.Cmd) {
+	guardID := findGuard(t, server.Process.Pid)
+	require.NoError(t, server.Process.Signal(unix.SIGSTOP))
+	waitUntil(t, "the mount has stopped", func() bool {
+		return !slices.ContainsFunc(listThreadFiles(server.Process.Pid, "stat"), func(status string) bool {
+			return strings.Contains(status, ") R ") || strings.Contains(status, ") S ")
+		})
+	})
+	require.NoError(t, unix.Kill(guardID, unix.SIGKILL))
+}
+
 // killDuringInvalidation kills a mount process, and passes check the channel for the result of a call that was in progress.
 func killDuringInvalidation(t *testing.T, killsGuard bool, check func(processID int, results chan error)) {
 	server, mountPoint := startMountProcess(t, func(cluster *testcluster.Cluster, started *mount.Mount) {
@@ -110,7 +123,7 @@ func killDuringInvalidation(t *testing.T, killsGuard bool, check func(processID 
 		return slices.ContainsFunc(listThreadFiles(server.Process.Pid, "wchan"), func(function string) bool { return strings.Contains(function, "folio") })
 	})
 	if killsGuard {
-		require.NoError(t, unix.Kill(findGuard(t, server.Process.Pid), unix.SIGKILL))
+		killGuardOfStoppedMount(t, server)
 	}
 	require.NoError(t, server.Process.Kill())
 	check(server.Process.Pid, results)
@@ -124,6 +137,7 @@ func TestMountThatIsKilledInAnInvalidationExits(t *testing.T) {
 	})
 }
 
+// T26 shows only on a kernel whose invalidations ignore SIGKILL. Linux 7.3 ends them, so the marker accepts both results.
 func TestMountWithoutGuardExits(t *testing.T) {
 	killDuringInvalidation(t, true, func(_ int, results chan error) {
 		knownbug.ExpectIntermittentFailure(t, "T26", func() error {

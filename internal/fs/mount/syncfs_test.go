@@ -2,11 +2,21 @@ package mount_test
 
 import (
 	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 // readCommittedByte returns the byte at offset as another client sees it.
@@ -113,4 +123,120 @@ func TestSyncBarrierCausesNoInotifyEvent(t *testing.T) {
 	mapping.storeByte(t, 0, 1)
 	require.NoError(t, unix.Syncfs(directory))
 	require.ErrorIs(t, getError(unix.Read(watcher, make([]byte, mebibyte))), unix.EAGAIN)
+}
+
+// T520
+func TestSyncfsCommitsStoresAfterWritableRemount(t *testing.T) {
+	requireWritableMappings(t)
+	mapper, file, mountPoint := startMapperProcess(t), startRemoteFile(t), t.TempDir()
+	file.write(t, []byte{0}, 0)
+	start := mount.NewAdaptedStart(func(_ *kernelprobe.Behavior, config *mount.Config) { config.Flags.IsReadOnly = true }, nil)
+	startMountWith(t, start, openFileSystem(t, file.cluster), mountPoint)
+	require.ErrorIs(t, getError(unix.Open(mountPoint+"/file", unix.O_RDWR, 0)), unix.EROFS)
+	require.NoError(t, unix.Mount("", mountPoint, "", unix.MS_REMOUNT, ""))
+	mapper.mapForWriting(t, mountPoint+"/file", 1).storeByte(t, 0, 1)
+	require.NoError(t, unix.Syncfs(openFile(t, mountPoint, unix.O_RDONLY)))
+	require.EqualValues(t, 1, file.readCommittedByte(t, 0))
+}
+
+func TestSyncfsFailsIfItsMountIsKilledWithItsGuard(t *testing.T) {
+	requireWritableMappings(t)
+	server, mountPoint := startMountProcess(t, stopDuringCommit)
+	if server == nil {
+		return
+	}
+	defer func() { _ = unix.Unmount(mountPoint, unix.MNT_FORCE) }() // It ends the calls of a failed test.
+	mapper := startMapperProcess(t)
+	writeFile(t, mountPoint+"/file", []byte{0})
+	directory, results := openFile(t, mountPoint, unix.O_RDONLY), make(chan error, 1)
+	mapper.mapForWriting(t, mountPoint+"/file", 1).storeByte(t, 0, 1)
+	go func() { results <- unix.Syncfs(directory) }()
+	waitUntilStopped(t, server)
+	killGuardOfStoppedMount(t, server)
+	require.NoError(t, server.Process.Kill())
+	waitUntil(t, "syncfs has returned", func() bool { return len(results) > 0 })
+	knownbug.ExpectFailure(t, "U8", func() error { return compareErrno(unix.EIO, <-results) })
+}
+
+func TestSyncfsAfterForcedUnmountFollowsTheStores(t *testing.T) {
+	file, mapping, directory := startMappedFile(t, 1)
+	mapping.requireBytes(t, []byte{0})
+	resume := sync.OnceFunc(file.mount.SuspendCommits(file.writer.GetInode()))
+	defer resume()
+	mapping.storeByte(t, 0, 1)
+	require.NoError(t, mount.Detach(filepath.Dir(file.path)))
+	results := make(chan error, 1)
+	go func() { results <- unix.Syncfs(directory) }()
+	knownbug.ExpectFailure(t, "U8", func() error {
+		select {
+		case err := <-results:
+			return compareErrno(unix.EIO, err)
+		case <-time.After(conditionTimeout):
+			return nil
+		}
+	})
+}
+
+// The other case of T414, a sync that waits for a stopped mount, needs a kernel such as Linux 6.12, and would block every sync of the machine.
+func TestReadOnlyRemountSucceedsAfterLastWritableMapping(t *testing.T) {
+	requireWritableMappings(t)
+	mapper, file := startMapperProcess(t), startRemoteFile(t)
+	file.write(t, []byte{0}, 0)
+	descriptor := mapper.openFile(t, file.path, unix.O_RDWR)
+	mapping := mapper.mapFile(t, descriptor, 1, unix.PROT_READ|unix.PROT_WRITE)
+	mapping.storeByte(t, 0, 1)
+	resume := file.mount.SuspendBarrierDeactivation()
+	defer resume()
+	require.NoError(t, mapper.callFunction(nil, "call_libc", "munmap", mapping.address, mapping.length))
+	require.NoError(t, mapper.callFunction(nil, "call_libc", "close", descriptor))
+	remount := func() error { return unix.Mount("", filepath.Dir(file.path), "", unix.MS_REMOUNT|unix.MS_RDONLY, "") }
+	err := remount()
+	resume()
+	waitUntil(t, "the remount succeeds", func() bool { return remount() == nil })
+	knownbug.ExpectFailure(t, "T414", func() error { return err })
+}
+
+// startDelayer delays each GETATTR of another thread than creatorID until a CREATE has arrived.
+type startDelayer struct {
+	fuse.RawFileSystem
+	t         *testing.T
+	creatorID atomic.Uint32
+	creation  event
+}
+
+func (d *startDelayer) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if input.Pid != d.creatorID.Load() {
+		d.creation.wait(d.t, "CREATE request")
+	}
+	return d.RawFileSystem.GetAttr(cancel, input, out)
+}
+
+func (d *startDelayer) Create(cancel <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	d.creation.signal()
+	return d.RawFileSystem.Create(cancel, input, name, out)
+}
+
+// T415: the CREATE holds the lock of the root directory, which the lookups of the barrier's files need.
+func TestMountStartsDuringCreationInItsRoot(t *testing.T) {
+	requireFUSE(t)
+	requireWritableMappings(t)
+	delayer, mountPoint, results := &startDelayer{t: t, creation: newEvent()}, t.TempDir(), make(chan error, 1)
+	createFile := func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		delayer.creatorID.Store(uint32(unix.Gettid()))
+		descriptor, err := unix.Open(mountPoint+"/file", unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+		if err == nil {
+			err = unix.Close(descriptor)
+		}
+		results <- err
+	}
+	start := mount.NewAdaptedStart(func(_ *kernelprobe.Behavior, config *mount.Config) {
+		config.OnGuardStart = func(int) { go createFile() }
+	}, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		delayer.RawFileSystem = handler
+		return delayer
+	})
+	startMountWith(t, start, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), mountPoint)
+	require.NoError(t, <-results)
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -61,6 +62,8 @@ type Barrier struct {
 	started chan struct{}
 	// holders counts the threads of openFiles.
 	holders sync.WaitGroup
+	// isDeactivationSuspended is false except in tests.
+	isDeactivationSuspended atomic.Bool
 
 	// activationMutex is held during openFiles, which can wait for a syncfs and so for syncStores. It precedes mutex.
 	activationMutex sync.Mutex
@@ -224,11 +227,17 @@ func (b *Barrier) deactivateLocked(syncError error) {
 func (b *Barrier) RunDeactivation(ctx context.Context) {
 	for clock.Sleep(ctx, idleCheckInterval) {
 		b.mutex.Lock()
-		if !b.config.Stores.HasWritableFiles() {
+		if !b.isDeactivationSuspended.Load() && !b.config.Stores.HasWritableFiles() {
 			b.deactivateLocked(nil)
 		}
 		b.mutex.Unlock()
 	}
+}
+
+// SuspendDeactivation lets a test extend the interval of RunDeactivation until resume.
+func (b *Barrier) SuspendDeactivation() (resume func()) {
+	b.isDeactivationSuspended.Store(true)
+	return func() { b.isDeactivationSuspended.Store(false) }
 }
 
 // Close follows the last commits of the mount, and precedes the failure of its requests. Wait must follow that failure.
