@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime/pprof"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,6 +46,14 @@ func createFilesInTwoRanges(t *testing.T, cluster *testcluster.Cluster, mountPoi
 	return paths
 }
 
+// isWriteCommitting reports whether the handler of a WRITE waits for the response to its commit.
+func isWriteCommitting() bool {
+	var stacks strings.Builder
+	return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && slices.ContainsFunc(strings.Split(stacks.String(), "\n\n"), func(stack string) bool {
+		return strings.Contains(stack, "commitWrite") && strings.Contains(stack, "commitRequest")
+	})
+}
+
 // T521
 func TestLockOnAnotherFileOutlastsAbandonedWrite(t *testing.T) {
 	const program = `
@@ -75,6 +85,7 @@ os.write(os.open(sys.argv[2], os.O_WRONLY), b'new')
 	request.wait(t, "WRITE request")
 	crashedIndexes := cluster.CrashMajorityOf(dataInode)
 	outage.signal()
+	waitUntil(t, "the write has sent its commit", isWriteCommitting)
 	require.NoError(t, holder.Process.Kill())
 	require.ErrorContains(t, holder.Wait(), "killed")
 	lockError := next.SetLock(t.Context(), lock, false)
