@@ -6,8 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -54,22 +52,20 @@ func startAdaptedPair(t *testing.T, adapt func(*kernelprobe.Behavior, *mount.Con
 	return mounts
 }
 
-func TestAsynchronousReadIsNeverTorn(t *testing.T) {
+// Each interface has its own test, and so its own bodyTimeout, because the race detector makes it slow.
+func TestAsynchronousReadIsNeverTorn(t *testing.T) { checkNoTornAsynchronousRead(t, "AIO") }
+
+func TestRingReadIsNeverTorn(t *testing.T) { checkNoTornAsynchronousRead(t, "io_uring") }
+
+func checkNoTornAsynchronousRead(t *testing.T, interfaceName string) {
 	requireLargeRequests(t)
-	// Two chunks need minutes with the race detector, which is too close to bodyTimeout.
-	length := 8 * mebibyte
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		length = 3 * mebibyte
-	}
 	mounts := runOnMounts(t, func(mounts mountPair) {
-		for name, run := range asyncInterfaces {
-			newTransfer := func(isWrite bool) func(int, []byte) (int, error) {
-				return func(descriptor int, data []byte) (int, error) {
-					return run(t, asyncRequest{descriptor: descriptor, data: data, isWrite: isWrite}), nil
-				}
+		newTransfer := func(isWrite bool) func(int, []byte) (int, error) {
+			return func(descriptor int, data []byte) (int, error) {
+				return asyncInterfaces[interfaceName](t, asyncRequest{descriptor: descriptor, data: data, isWrite: isWrite}), nil
 			}
-			checkNoTornRead(t, mounts, name, transferForm{length, newTransfer(false), newTransfer(true)}, func() {})
 		}
+		checkNoTornRead(t, mounts, interfaceName, transferForm{8 * mebibyte, newTransfer(false), newTransfer(true)}, func() {})
 	})
 	for _, started := range mounts {
 		require.Zero(t, started.GetUninspectedRequestCount())
