@@ -453,7 +453,7 @@ A reviewer who wrote none of them read the changed and removed lines of the test
 | K14 | 0 of 20 | Still intermittent. No request separates the kernel's two steps. |
 | T26 | 0 of 20 | Still intermittent. The tested kernel, 7.3, waits in `invalidate_inode_pages2_range_killable`, so **neither `killDuringInvalidation` test needs the guard there.** |
 
-T28 needs a kernel before 6.12, and has no marker.
+T28 had no marker then. It now has one, on a mount that is adapted to a kernel before 6.12.
 
 ### Planted bugs for the lease proxies and the pause
 
@@ -513,3 +513,5 @@ Both exemptions of the simulation have since been removed. These changes are unr
 | The final `fsck` of a seed | It tolerates no unreadable bytes, because T454 is fixed. |
 | The check of cached sizes | It is never omitted. `endPinningSession` sets `EndedSessionFieldWasLive`, and then releases the one pin itself: the field alone would delay the lock by 11 s, beyond the 10 s for which `takeOverLock` waits. `delegation-omits-pin` and `lock-not-fenced` were both found by seed 14. |
 | `TestCorruptBytesAreReportedOnlyIfAMajorityResponds` | It expected `unreadable bytes` while a node was stopped, which was [T500](../bugs/t500-fsck-unreadable-while-node-is-down.md). It expects `unavailable bytes` then, and `unreadable bytes` once the node is back. |
+| `TestMountWithoutGuardExits` | It stops the mount before it kills the guard, so no guard replaces that. Its marker still passes either way: T26 showed in 0 of 15 runs on Linux 7.3. |
+| `TestAsynchronousReadIsNeverTorn` | It has 8 MiB under the race detector too, which took 88 s instead of 45 on a saturated machine. Its io_uring half is now `TestRingReadIsNeverTorn`, with its own timeout. |
