@@ -7,20 +7,22 @@ import (
 )
 
 // WithSlidingTimeout is context.WithTimeout for work that may take longer while it makes progress.
-// Whenever the deadline is reached, it moves to the result of getDeadline if the result is in the future.
+// Whenever the deadline is reached, it moves to the result of getDeadline if the result is later than the start of that call.
+// A process that is descheduled after getDeadline has read the clock therefore calls it again, and does not time out.
 func WithSlidingTimeout(parent context.Context, timeout time.Duration, getDeadline func() time.Time) (context.Context, context.CancelFunc) {
 	canceled, cancel := context.WithCancelCause(parent)
 	ctx := &slidingContext{Context: parent, canceled: canceled}
 	ctx.mutex.Lock()
 	defer ctx.mutex.Unlock()
 	ctx.timer = time.AfterFunc(timeout, func() {
-		remaining := time.Until(getDeadline())
+		checkTime := time.Now()
+		deadline := getDeadline()
 		ctx.mutex.Lock()
 		defer ctx.mutex.Unlock()
-		if remaining <= 0 {
+		if !deadline.After(checkTime) {
 			cancel(context.DeadlineExceeded)
 		} else if canceled.Err() == nil {
-			ctx.timer.Reset(remaining)
+			ctx.timer.Reset(time.Until(deadline))
 		}
 	})
 	return ctx, func() {

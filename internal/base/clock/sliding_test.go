@@ -35,3 +35,21 @@ func TestSlidingTimeoutEndsWithItsParent(t *testing.T) {
 	<-ctx.Done()
 	assert.Equal(t, context.Canceled, ctx.Err())
 }
+
+// The sleep stands for the time for which an overloaded process is descheduled.
+func TestSlidingTimeoutOutlastsADelayAfterGetDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const checkInterval = 100 * time.Millisecond
+		endTime := time.Now().Add(time.Minute)
+		ctx, cancel := clock.WithSlidingTimeout(t.Context(), checkInterval, func() time.Time {
+			if !time.Now().Before(endTime) {
+				return time.Time{}
+			}
+			defer time.Sleep(2 * checkInterval)
+			return time.Now().Add(checkInterval)
+		})
+		defer cancel()
+		<-ctx.Done()
+		assert.WithinRange(t, time.Now(), endTime, endTime.Add(2*checkInterval))
+	})
+}
