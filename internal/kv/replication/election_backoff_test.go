@@ -70,7 +70,7 @@ func TestRangeWithASlowMajorityKeepsItsLeader(t *testing.T) {
 }
 
 func TestRangesWithSlowSyncsElectLeaders(t *testing.T) {
-	for _, syncDuration := range []time.Duration{2 * time.Second, 4500 * time.Millisecond} {
+	for _, syncDuration := range []time.Duration{2 * time.Second, 4500 * time.Millisecond, 7 * time.Second, 9 * time.Second} {
 		t.Run(fmt.Sprint(syncDuration), func(t *testing.T) {
 			const rangeCount = 9
 			runCluster(t, clusterOptions{rangeCount: rangeCount}, func(t *testing.T, c *testCluster) {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/wal"
@@ -48,6 +49,10 @@ type logWriter struct {
 	stopped      chan struct{}
 
 	durableCounter atomic.Pointer[wire.WriteCounter]
+
+	// These fields belong to checkStall. The log has been durable up to durableEnd for ticksSinceSync.
+	durableEnd     wal.Position
+	ticksSinceSync int
 	// incarnationMutex orders the values that SyncWrites stores in the row of the incarnation.
 	incarnationMutex sync.Mutex
 }
@@ -89,6 +94,17 @@ func (w *logWriter) waitForSync(write logWrite) {
 		return
 	}
 	w.publishCounter(write.counterValue)
+}
+
+// checkStall reports whether one sync has taken diskStallTimeout. The wait in waitForSync
+// can also include an earlier sync. It is called in each liveness.TickInterval.
+func (w *logWriter) checkStall() bool {
+	h := w.host
+	w.ticksSinceSync++
+	if durableEnd := h.config.Engine.GetDurableLogEnd(); durableEnd != w.durableEnd {
+		w.durableEnd, w.ticksSinceSync = durableEnd, 0
+	}
+	return min(h.syncMonitor.GetCurrentLatency(h.readClock()), time.Duration(w.ticksSinceSync+1)*liveness.TickInterval) >= diskStallTimeout
 }
 
 func (w *logWriter) publishCounter(value uint64) {

@@ -154,7 +154,7 @@ func (h *Host) runHeartbeats() {
 
 func (h *Host) tickPeers() {
 	h.syncMonitor.Tick()
-	h.isStalled.Store(h.syncMonitor.GetCurrentLatency(h.readClock()) >= diskStallTimeout || h.config.Engine.IsBlockedBySpace())
+	h.isStalled.Store(h.logWriter.checkStall() || h.config.Engine.IsBlockedBySpace())
 	for _, p := range h.listPeers() {
 		address, _ := h.config.ResolveAddress(p.nodeID)
 		p.delay.Store(int64(h.config.Client.GetDelay(address)))

@@ -103,6 +103,11 @@ func (e *Engine) WriteBatch(durability Durability, write func(*Batch) error) err
 	return e.Apply(batch, durability)
 }
 
+// GetDurableLogEnd returns the position before which the log is durable. Each completed sync raises it.
+func (e *Engine) GetDurableLogEnd() wal.Position {
+	return e.log.GetDurableEnd()
+}
+
 // GetLogEnd returns the position after everything that has been committed or attached.
 func (e *Engine) GetLogEnd() wal.Position {
 	return e.log.GetEnd()
