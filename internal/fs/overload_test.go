@@ -213,6 +213,17 @@ func TestWaitForAGrantFailsIfEachEndsBeforeItArrives(t *testing.T) {
 	})
 }
 
+func TestReadOnlySubscriberGetsAGrantWhileRenewalsTakeSeconds(t *testing.T) {
+	var grantErr error
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.openClient().openFile("file")
+		cache := addSlowCache(cluster, cluster.openReadOnlyClient())
+		raiseLatency(cluster, 2*time.Second)
+		_, grantErr = cache.set.Confirm(t.Context(), fs.ContentVersion{}, true)
+	})
+	knownbug.ExpectFailure(t, "K34", func() error { return grantErr })
+}
+
 func TestNewSubscriptionOutlastsAnOverload(t *testing.T) {
 	var expiryErr error
 	runWithCluster(t, func(_ *testing.T, cluster *testCluster) {
