@@ -41,6 +41,9 @@ type staging struct {
 	// pieceContext ends with ctx, or discardTimeout later if the cause is ErrNoSpace.
 	pieceContext context.Context
 	cancelPieces context.CancelFunc
+	// The pieces announce the extensions of their timeouts in extensionContext. A call that waits for them shares extensions.
+	extensionContext context.Context
+	extensions       *clock.CallProgress
 	// slots counts the pieces in flight.
 	slots *semaphore.Weighted
 	// overdraftSlot is held by the one piece that may be outside the store's budget.
@@ -62,6 +65,7 @@ func (s *Store) beginStaging(ctx context.Context, inode uint64) (*staging, error
 	stage.overdraftSlot = semaphore.NewWeighted(1)
 	stage.ctx, stage.cancel = context.WithCancelCause(s.lifetime)
 	stage.pieceContext, stage.cancelPieces = context.WithCancel(s.lifetime)
+	stage.extensionContext, stage.extensions = clock.WithSeparateCallProgress(s.lifetime)
 	context.AfterFunc(stage.ctx, stage.endPieces)
 	s.tasks.StartTask(stage.sendHeartbeats)
 	return stage, nil
@@ -117,7 +121,7 @@ func (s *staging) sendHeartbeats() {
 func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.ReaderAt) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "start to stage the pieces")
-	defer clock.BeginQueueWait(ctx, s.store.chunks.GetLastTransferTime)()
+	defer clock.BeginQueueWait(ctx, s.getProgressTime)()
 	var reads sync.WaitGroup
 	var hasSlowRead atomic.Bool
 	for intent := range s.planIntents(extent) {
@@ -146,6 +150,11 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 	}
 	reads.Wait()
 	return context.Cause(s.ctx)
+}
+
+// getProgressTime returns the time from which the timeouts of a call that waits for the pieces count.
+func (s *staging) getProgressTime() time.Time {
+	return clock.SelectLaterTime(s.store.chunks.GetLastTransferTime(), s.extensions.GetLastTime())
 }
 
 func (s *staging) commitPiece(piece *wire.Extent, payload *buffer.Buffer) {
@@ -196,7 +205,7 @@ func (s *staging) buildIntent(intent *wire.Extent) *wire.Operation {
 func (s *staging) waitForPieces(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "wait for the staged pieces")
-	defer clock.BeginQueueWait(ctx, s.store.chunks.GetLastTransferTime)()
+	defer clock.BeginQueueWait(ctx, s.getProgressTime)()
 	s.pieces.Wait()
 	return context.Cause(s.ctx)
 }

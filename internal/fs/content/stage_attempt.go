@@ -63,6 +63,8 @@ func (s *staging) storeIntent(intent *wire.Extent, payload *buffer.Buffer) error
 
 // attemptIntent sends payload to the range of target. With an error, it returns the target of the next attempt, or nil.
 func (s *staging) attemptIntent(target *wire.Extent, payload *buffer.Buffer, findAlternative func() *wire.Extent) (_ *wire.Extent, err error) {
+	group, startTime := schema.GetExtentGroup(s.inode, target), time.Now()
+	defer clock.BeginQueueWait(s.extensionContext, func() time.Time { return s.store.kv.GetExtendedStartTime(group, startTime) })()
 	if target.IsCoded {
 		commitPayload := s.store.chunks.AttemptCodedPayload
 		if s.store.requiresCode {
@@ -77,7 +79,7 @@ func (s *staging) attemptIntent(target *wire.Extent, payload *buffer.Buffer, fin
 	var alternative atomic.Pointer[wire.Extent]
 	healthyTime := time.Now()
 	ctx, cancel := clock.WithSlidingTimeout(s.pieceContext, healthCheckInterval, func() time.Time {
-		if rating, err := s.store.placer.rateRange(s.ctx, schema.GetExtentGroup(s.inode, target), nil); err != nil || rating.isHealthy {
+		if rating, err := s.store.placer.rateRange(s.ctx, group, nil); err != nil || rating.isHealthy {
 			healthyTime = time.Now()
 		} else if time.Since(healthyTime) >= failoverTimeout {
 			if alternative.Store(findAlternative()); alternative.Load() != nil {

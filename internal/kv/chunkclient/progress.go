@@ -34,19 +34,23 @@ func getLaterTime(first, second time.Time) time.Time {
 
 // withTransferTimeout returns a context for a transfer that begins now. Its timeout restarts whenever an earlier
 // transfer ends. Later ones do not count, so a stuck transfer fails on a busy client too.
-func (c *Client) withTransferTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+// Like that of any call, it is extended for the delay of the range of group.
+func (c *Client) withTransferTimeout(ctx context.Context, group uint64) (context.Context, context.CancelFunc) {
 	startTime := time.Now()
-	return clock.WithSlidingTimeout(ctx, timeout, func() time.Time { return c.progress.GetLastEarlierEndTime(startTime).Add(timeout) })
+	return clock.WithSlidingTimeout(ctx, c.kv.GetTimeout(), func() time.Time { return c.getTransferProgressTime(group, startTime).Add(c.kv.GetTimeout()) })
+}
+
+// getTransferProgressTime returns the time from which the timeout of a transfer counts that began at startTime.
+func (c *Client) getTransferProgressTime(group uint64, startTime time.Time) time.Time {
+	return getLaterTime(c.progress.GetLastEarlierEndTime(startTime), c.kv.GetExtendedStartTime(group, startTime))
 }
 
 // withReadTimeout is withTransferTimeout for a read, whose timeout also restarts while its first requests advance in a queue or receive bytes.
-// Like that of any call, it is extended for the delay of the range of group.
 func (c *Client) withReadTimeout(ctx context.Context, group uint64) (context.Context, context.CancelFunc) {
 	startTime := time.Now()
 	ctx, progress := rpc.WithProgress(ctx)
 	deadline := &readDeadline{getOwnTime: func() time.Time {
-		progressTime := getLaterTime(c.progress.GetLastEarlierEndTime(startTime), progress.GetLastTime())
-		return getLaterTime(progressTime, c.kv.GetExtendedStartTime(group, startTime)).Add(c.kv.GetTimeout())
+		return getLaterTime(c.getTransferProgressTime(group, startTime), progress.GetLastTime()).Add(c.kv.GetTimeout())
 	}}
 	return clock.WithSlidingTimeout(context.WithValue(ctx, readDeadlineKey{}, deadline), c.kv.GetTimeout(), deadline.getTime)
 }

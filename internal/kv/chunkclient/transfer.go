@@ -105,7 +105,7 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 		NodeId: member.NodeId, Group: w.operation.Group, Key: w.operation.Key, Part: w.reference.GetStoredPart(member.Slot),
 		Generation: generation, IsKeyDeferred: w.keyResult == nil,
 	}
-	ctx, cancel := c.withTransferTimeout(c.router.Lifetime, c.kv.GetTimeout())
+	ctx, cancel := c.withTransferTimeout(c.router.Lifetime, w.operation.Group)
 	ctx, progress := clock.WithCallProgress(ctx)
 	started := &transfer{cancel: cancel, progress: progress, finished: make(chan struct{}), isStaged: previous != nil && previous.isStaged}
 	var data *buffer.Buffer

@@ -98,7 +98,7 @@ func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, re
 // collectAcknowledgements returns nil once the key is committed and a write quorum has acknowledged one generation.
 func (w *payloadWrite) collectAcknowledgements(ctx context.Context) error {
 	c, group := w.client, w.operation.Group
-	ctx, cancel := c.withTransferTimeout(ctx, c.kv.GetTimeout())
+	ctx, cancel := c.withTransferTimeout(ctx, group)
 	defer cancel()
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()

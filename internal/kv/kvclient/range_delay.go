@@ -23,6 +23,25 @@ func (c *Client) GetRangeDelay(group uint64) time.Duration {
 	return max(majorityDelay, c.rpc.GetDelay(leaderAddress))
 }
 
+// getPeakRangeDelay is GetRangeDelay for the whole of a recent overload, in which the members alternate
+// between fast, slow and suspected. It returns 0 unless a majority of them has not failed.
+func (c *Client) getPeakRangeDelay(group uint64) time.Duration {
+	getDelay := func(nodeID uint64) (_ time.Duration, isRunning bool) {
+		address, isKnown := c.getAddress(nodeID)
+		delay, hasFailed := c.rpc.GetPeakDelay(address)
+		return delay, isKnown && !hasFailed
+	}
+	route := c.routes.Find(group)
+	if route == nil || !route.Range.HasMajority(func(member *wire.ReplicaDescriptor) bool {
+		_, isRunning := getDelay(member.NodeId)
+		return isRunning
+	}) {
+		return 0
+	}
+	leaderDelay, _ := getDelay(route.LeaderNodeId)
+	return max(leaderDelay, route.Range.ComputeMajorityDelay(func(member *wire.ReplicaDescriptor) (time.Duration, bool) { return getDelay(member.NodeId) }))
+}
+
 // ReachesMajority reports whether the route of group is cached, and a majority of its members is neither suspected nor failed.
 func (c *Client) ReachesMajority(group uint64) bool {
 	route := c.routes.Find(group)
@@ -34,7 +53,7 @@ func (c *Client) reachesMember(member *wire.ReplicaDescriptor) bool {
 	return isKnown && c.rpc.IsReachable(address)
 }
 
-// scaleCallTimeouts extends the timeouts of the call of ctx by timeoutExtension for the delay of the range of group.
+// scaleCallTimeouts extends the timeouts of the call of ctx by timeoutExtension for the peak delay of the range of group.
 // The extension counts from the start of the call, not of the request. A range without a majority gives none.
 func (c *Client) scaleCallTimeouts(ctx context.Context, group uint64) (endRequest func()) {
 	ctx, progress := clock.WithCallProgress(ctx)
@@ -50,7 +69,7 @@ func (c *Client) GetExtendedStartTime(group uint64, startTime time.Time) time.Ti
 		return time.Time{}
 	}
 	handshakeTime := c.rpc.GetHandshakeProgressTime()
-	if extension := timeoutExtension.Scale(c.GetRangeDelay(group)); extension > 0 && c.ReachesMajority(group) {
+	if extension := timeoutExtension.Scale(c.getPeakRangeDelay(group)); extension > 0 {
 		return clock.SelectLaterTime(handshakeTime, startTime.Add(min(elapsed, extension)))
 	}
 	return handshakeTime

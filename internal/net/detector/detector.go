@@ -17,6 +17,9 @@ var (
 // maxPingTimeout is the ping timeout of a slow peer, which should receive few pings.
 const maxPingTimeout = 500 * time.Millisecond
 
+// peakDelayLifetime is the time without a delay after which GetPeakDelay returns 0. It spans the timeout of a call.
+const peakDelayLifetime = 25 * time.Second
+
 // State is what a Detector has concluded about its peer.
 type State int
 
@@ -32,10 +35,22 @@ type Detector struct {
 	estimator delayEstimator
 	// waitDuration is the sum of the consecutive ticks in which expected bytes did not arrive.
 	waitDuration time.Duration
+	// peakDelay is the highest delay of the overload that a tick last observed at lastDelayTime.
+	peakDelay     time.Duration
+	lastDelayTime time.Time
 }
 
 // GetDelay returns a round-trip time that the peer reaches repeatedly, or 0 if the peer is fast.
 func (d *Detector) GetDelay() time.Duration { return d.estimator.delay }
+
+// GetPeakDelay returns the highest delay since the peer was last fast for peakDelayLifetime. An overloaded
+// peer answers fast for a second now and then, so GetDelay at one instant says little about a long wait.
+func (d *Detector) GetPeakDelay(now time.Time) time.Duration {
+	if now.Sub(d.lastDelayTime) >= peakDelayLifetime {
+		return d.GetDelay()
+	}
+	return max(d.peakDelay, d.GetDelay())
+}
 
 // GetWaitDuration returns the time for which expected bytes have not arrived.
 func (d *Detector) GetWaitDuration() time.Duration { return d.waitDuration }
@@ -58,6 +73,9 @@ func (d *Detector) Tick(now time.Time, expectsBytes, hasReceivedBytes bool) Stat
 	if hasReceivedBytes {
 		// The wait since the ping is the only measurement on connections with long transfers.
 		d.estimator.recordWait(max(d.waitDuration-d.GetPingTimeout(), 0), now)
+	}
+	if d.GetDelay() > 0 {
+		d.peakDelay, d.lastDelayTime = d.GetPeakDelay(now), now
 	}
 	if d.waitDuration += TickInterval; hasReceivedBytes || !expectsBytes {
 		d.RestartWait()

@@ -112,3 +112,13 @@ func TestRepeatedWaitsForBytesRaiseTheDelay(t *testing.T) {
 	}
 	assert.Positive(t, d.GetDelay())
 }
+
+func TestPeakDelayOutlastsTheDelay(t *testing.T) {
+	d := newTestDetector()
+	d.recordRoundTrips(5, time.Second)
+	d.Tick(d.now, false, false)
+	d.recordRoundTrips(200, 100*time.Millisecond)
+	assert.Zero(t, d.GetDelay())
+	assert.Equal(t, time.Second, d.GetPeakDelay(d.now))
+	assert.Zero(t, d.GetPeakDelay(d.now.Add(5*time.Second)))
+}

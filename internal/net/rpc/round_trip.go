@@ -16,6 +16,20 @@ func (c *Client) GetDelay(address string) time.Duration {
 	return value.(*peer).getDelay()
 }
 
+// GetPeakDelay is GetDelay for the whole of a recent overload (see detector.Detector.GetPeakDelay).
+// hasFailed is false for a peer that is only suspected.
+func (c *Client) GetPeakDelay(address string) (delay time.Duration, hasFailed bool) {
+	value, exists := c.peers.Load(address)
+	if !exists {
+		return 0, false
+	}
+	peer := value.(*peer)
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	peer.wasUsed = true
+	return peer.detector.GetPeakDelay(time.Now()), peer.hasFailedLocked()
+}
+
 // GetWaitDuration returns the time for which bytes from the peer at address have been expected, and none has arrived.
 func (c *Client) GetWaitDuration(address string) time.Duration {
 	value, exists := c.peers.Load(address)
