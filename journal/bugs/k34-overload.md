@@ -74,7 +74,7 @@ By calculation, a renewal takes 5.6 s at 1.4 s, which is about the longest grant
 
 **Cost.** A writer waits up to 21.7 s for a mount that fails while its renewals take 8 s. Writes scan their file's registrations for 21 s after a failover, instead of 6 s.
 
-**What remains.** By calculation, those calls fail from a delay of about 4 s. A read-only credential keeps the limit of 5 s, because it must not block writers for longer, so its `open` still fails from 1.4 s. Both need a size cache that works without a subscription.
+**What remains.** By calculation, those calls fail from a delay of about 4 s. A read-only credential keeps the limit of 5 s, because it must not block writers for longer, so its `open` still fails from 1.4 s. Both need a size cache that works without a subscription. `TestReadOnlySubscriberGetsAGrantWhileRenewalsTakeSeconds` is the expected failure.
 
 ## Slow prepares
 

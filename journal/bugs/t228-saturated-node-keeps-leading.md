@@ -22,4 +22,4 @@ Measured in that node under the load, the timer was typically late by about 10 m
 
 **What remains.** Calls wait until the ranges have left: up to 6.7 and 12.5 s in two runs. The run with 2,010 mounts on separate machines was not repeated, and its collapse may have further causes.
 
-**Tests.** `replication/slow_processor_test.go`, `TestRunQueueDelayIncludesTheRunnableGoroutines`, and `slow_node_keeps_leadership.py`.
+**Tests.** `replication/slow_processor_test.go`, `TestRunQueueDelayIncludesTheRunnableGoroutines`, and `slow_node_keeps_leadership.py`. The expected failures are `TestSaturatedProcessorCausesNoLongStall` and `TestThirdSaturatedNodeOfNineAvoidsLeadership`.

@@ -25,4 +25,6 @@
 
 The election timeout doubled only up to 6.4 s, and each step of an election waits for up to two syncs. With syncs of 4.5 s, each term therefore aborted the previous one. From the second term on, the timeout now also has three times the recent sync latency of the range's majority, which the heartbeats carry. The first term has none, because that latency can be a stall that has ended.
 
-In virtual time, nine ranges whose two remaining nodes had syncs of 4.5 s elected no leader in 54 s, and now all do in 18 to 23 s. With 2 s, it was 20 s and is 10 s (`TestRangesWithSlowSyncsElectLeaders`). With 9 s they still elect none, because such a node counts as stalled.
+In virtual time, nine ranges whose two remaining nodes had syncs of 4.5 s elected no leader in 54 s, and now all do in 18 to 23 s. With 2 s, it was 20 s and is 10 s (`TestRangesWithSlowSyncsElectLeaders`). With 9 s they still elected none, because such a node counted as stalled.
+
+A node is stalled once a sync has taken 10 s, but the measured wait could span an earlier sync too. It now counts from the last completed sync (`logWriter.checkStall`). That test has the cases of 7 and 9 s, which failed in 5 and 4 of 5 runs before. A disk whose single sync takes 10 s still counts as failed, so a majority of those is an outage.

@@ -23,7 +23,7 @@ A node reports both once a second, and before the response. They cross any numbe
 | | A batch of appends, or the write that carries a grant | That of the commits in progress for the file, and each success |
 | | A delegation's records or return, memory for staging, credits, transfers | Each completed transfer or checkpoint |
 | | The settlement of an earlier request | That of the settlement |
-| | A route, a leader | None, except that of the prober's read. A range with a delay adds 48 delays, once. |
+| | A route, a leader | None, except that of the prober's read. A range that has had a delay in the last 25 s adds 48 of its highest, once. |
 | | Its earlier requests to the node | Each slow one that succeeds |
 | | A repetition after a conflict | Only that of its own steps. The reservation bounds their number. |
 | | A repetition after the node has timed out | None: it would complete the same steps again |

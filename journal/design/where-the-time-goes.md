@@ -38,4 +38,4 @@ One worker on each mount writes a file, rewrites an eighth, truncates and rename
 
 With files of 48 MiB and 4 MiB writes, the script gave no result within 240 s, against a limit of 36 s. The logs of that run have 24,735 suspicions of live peers, 5,148 slow requests, and 1,386 completed and 1,279 failed placement actions. **Two writes failed with a timeout,** although no node was down (T455). During the next attempt, with 16 KiB writes, the load average was over 1,200, no core was idle, and the host took 23%. That one was ended.
 
-The cause is not known. The 660 processes may simply exceed the cores, but false suspicions and placement add work under overload, which the requirements forbid to collapse. Compare 30da106c, to rule out a regression by the fixes of T228 and T453, and profile the idle cluster first.
+[T455](../bugs/t455-overload-fails-writes.md) has the causes, and a comparison with 30da106c at a smaller size.
