@@ -9,8 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/wal"
