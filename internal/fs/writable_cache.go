@@ -74,6 +74,7 @@ func (s *CacheSet) BeginWritableCache(ctx context.Context, cache WritableCache) 
 	if _, isCounted := state.getCache(); isCounted {
 		return nil
 	}
+	_ = runDetached(ctx, s.RegisterNow) // Loads must work on a full cluster, and an outage fails the next steps.
 	state.mutex.Lock()
 	state.cache = cache
 	state.mutex.Unlock()

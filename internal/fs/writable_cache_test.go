@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -112,4 +113,64 @@ func TestReadDoesNotWaitForAWritableCacheThatHasMadeTheChange(t *testing.T) {
 		require.NoError(t, err)
 		assert.Less(t, time.Since(startTime), refreshDuration)
 	})
+}
+
+// The subscription is younger than the delay of an ordinary registration (T511).
+func TestOpenAfterAFailoverWaitsForANewWritableCache(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		owner, reader := cluster.openClient(), cluster.openClient()
+		inode := reader.openFile("file").GetInode()
+		cache := owner.addWritableCache("file", 0)
+		// The reader reaches the next leader first.
+		cluster.Network.Isolate(owner.process.Name)
+		formerLeader := cluster.WaitForLeader(inode)
+		cluster.CrashNode(formerLeader)
+		cluster.WaitForLeader(inode)
+		time.AfterFunc(200*time.Millisecond, cluster.Heal)
+		reader.openFile("file")
+		assert.Positive(t, cache.flushCount.Load())
+	})
+}
+
+// slowWritableCache takes slowRefreshDuration for each new version.
+type slowWritableCache struct{ writableCache }
+
+const slowRefreshDuration = 10 * time.Second
+
+func (c *slowWritableCache) Refresh(ctx context.Context, version fs.ContentVersion) error {
+	if version.Length > 0 {
+		clock.Sleep(ctx, slowRefreshDuration)
+	}
+	c.storeVersion(version)
+	return nil
+}
+
+// The next leader has not published the change, and its writer does not ask for that (U51).
+func TestReadWaitsForAChangeThatAnEarlierLeaderHasPublished(t *testing.T) {
+	for name, changeLeader := range map[string]func(cluster *testCluster, inode uint64){
+		"crash": func(cluster *testCluster, inode uint64) { cluster.CrashNode(cluster.WaitForLeader(inode)) },
+		"transfer": func(cluster *testCluster, inode uint64) {
+			cluster.TransferLeadership(inode, (cluster.WaitForLeader(inode)+1)%cluster.CountNodes())
+		},
+	} {
+		for _, delay := range []time.Duration{0, slowRefreshDuration / 2} {
+			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
+				runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+					owner, file, cache := cluster.openClient(), cluster.openClient().openFile("file"), &slowWritableCache{}
+					cache.set = owner.AddCache(owner.openFile("file").GetInode(), cache)
+					defer cache.set.RemoveCache(cache)
+					require.NoError(t, cache.set.BeginWritableCache(t.Context(), cache))
+					time.Sleep(2 * time.Second)
+					require.NoError(t, file.Write(new(fs.PendingChange).Defer(t.Context()), superuser, strings.NewReader("x"), 0, 1))
+					changeLeader(cluster, file.GetInode())
+					time.Sleep(delay)
+					_, err := file.ReadAt(t.Context(), make([]byte, 1), 0)
+					require.NoError(t, err)
+					cache.mutex.Lock()
+					defer cache.mutex.Unlock()
+					assert.EqualValues(t, 1, cache.version.Length)
+				})
+			})
+		}
+	}
 }

@@ -36,6 +36,9 @@ func (s *Subscription) SetWritable(cache WritableCache) {
 	s.writableCache = cache
 }
 
+// RegisterNow registers the subscription without registrationDelay. The next leader then passes it the requests that precede its renewal.
+func (s *Subscription) RegisterNow(ctx context.Context) error { return s.register(ctx) }
+
 // RequestWritableCaches returns once the writable caches of other clients have the current header at key, or have expired.
 // With isFlush, they have committed their changes instead.
 func (c *Client) RequestWritableCaches(ctx context.Context, group uint64, key []byte, isFlush bool) error {

@@ -13,11 +13,16 @@ type cacheRequestState struct {
 	queuedID, completedID uint64
 }
 
+// mayLackChange reports whether the client may have yet to act on the change of another.
+func (s *subscriber) mayLackChange() bool {
+	return s.published.IsAfter(s.acknowledged) || s.firstUpdateID != 0 && !wire.CoversCacheRequest(s.update.completedID, s.firstUpdateID)
+}
+
 // IssueCacheRequestID returns the wire.CacheRequest.Id of a request that has arrived.
 func (t *Table) IssueCacheRequestID() uint64 { return t.lastCacheRequestID.Add(1) }
 
 // WaitForWritableCaches returns once each writable subscriber other than senderID has completed change.CacheRequest, canceled or expired.
-// An update concerns only those that have yet to acknowledge the change of another client.
+// An update concerns only those that have yet to acknowledge the change of another client, or may have.
 func (t *Table) WaitForWritableCaches(ctx context.Context, senderID uint64, change *wire.Change) error {
 	for {
 		updated, remaining := t.queueCacheRequest(ctx, senderID, change)
@@ -46,7 +51,7 @@ func (t *Table) queueCacheRequest(ctx context.Context, senderID uint64, change *
 			state = &entry.flush
 		}
 		// A cache has its own changes. To compare it with those can take minutes, while its commits continue.
-		isNeeded := request.IsFlush || entry.published.IsAfter(entry.acknowledged)
+		isNeeded := request.IsFlush || entry.mayLackChange()
 		if !isNeeded || clientID == senderID || !entry.isWritable || entry.expiry <= now || wire.CoversCacheRequest(state.completedID, request.Id) {
 			continue
 		}

@@ -24,6 +24,8 @@ type subscriber struct {
 	acknowledged wire.HeaderVersion
 	// published is the newest version that another client has published to it.
 	published wire.HeaderVersion
+	// An earlier leader may have published a change, unless firstUpdateID is 0 or the client has completed an update from that ID on.
+	firstUpdateID uint64
 	// isNotified reports that a change has been queued since the client's last request.
 	isNotified   bool
 	isGrowthOnly bool
@@ -77,18 +79,22 @@ func (t *Table) Subscribe(clientID uint64, key Key, request *wire.Subscribe, ten
 	if entry.updated != nil {
 		close(entry.updated)
 	}
+	if entry.tenure != tenure && len(request.RegistrationKey) > 0 && request.IsWritable && request.AcknowledgedTimestamp != 0 {
+		entry.firstUpdateID = t.IssueCacheRequestID()
+	}
 	*entry = subscriber{
-		tenure:       tenure,
-		sequence:     request.Sequence,
-		expiry:       max(entry.expiry, t.clock.ReadMonotonic()+duration),
-		published:    entry.published,
-		acknowledged: getAcknowledgedVersion(request),
-		isGrowthOnly: request.IsGrowthOnly,
-		wasProxied:   request.WasProxied,
-		isAdvancing:  request.IsAdvancing,
-		isWritable:   request.IsWritable,
-		update:       cacheRequestState{completedID: request.CompletedUpdateId},
-		flush:        cacheRequestState{completedID: request.CompletedFlushId},
+		firstUpdateID: entry.firstUpdateID,
+		tenure:        tenure,
+		sequence:      request.Sequence,
+		expiry:        max(entry.expiry, t.clock.ReadMonotonic()+duration),
+		published:     entry.published,
+		acknowledged:  getAcknowledgedVersion(request),
+		isGrowthOnly:  request.IsGrowthOnly,
+		wasProxied:    request.WasProxied,
+		isAdvancing:   request.IsAdvancing,
+		isWritable:    request.IsWritable,
+		update:        cacheRequestState{completedID: request.CompletedUpdateId},
+		flush:         cacheRequestState{completedID: request.CompletedFlushId},
 	}
 	if request.IsCanceled {
 		entry.expiry = 0
@@ -103,6 +109,7 @@ func (t *Table) InheritSubscriber(clientID uint64, key Key, tenure Tenure, expir
 	entry := s.getSubscriber(key, clientID)
 	if entry.tenure != tenure {
 		*entry = subscriber{tenure: tenure, sequence: entry.sequence, expiry: entry.expiry, isWritable: true, updated: entry.updated}
+		entry.firstUpdateID = t.IssueCacheRequestID()
 	}
 	entry.expiry = max(entry.expiry, expiry)
 }
