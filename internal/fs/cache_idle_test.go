@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func TestIdleCachesBeyondTheLimitLapseUntilTheirNextUse(t *testing.T) {
@@ -47,5 +48,30 @@ func TestIdleCachesBeyondTheLimitLapseUntilTheirNextUse(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		require.False(t, sizes[0].set.HasExpired() || sizes[1].set.HasExpired())
+	})
+}
+
+func TestIdlePageCachesBeyondTheLimitAreNotRenewed(t *testing.T) {
+	const maxCount = 6
+	renewedCount := 0
+	runWithCluster(t, func(_ *testing.T, cluster *testCluster) {
+		reader := cluster.openClient()
+		reader.process.KV.SetMaxSubscriptionCount(maxCount)
+		var caches []*testCache
+		for index := range 2 * maxCount {
+			caches = append(caches, reader.addCache(fmt.Sprint(index), true))
+		}
+		time.Sleep(idleDuration)
+		for _, cache := range caches {
+			if !cache.set.HasExpired() {
+				renewedCount++
+			}
+		}
+	})
+	knownbug.ExpectFailure(t, "U6", func() error {
+		if renewedCount > maxCount {
+			return fmt.Errorf("%d idle subscriptions are renewed, and the limit is %d", renewedCount, maxCount)
+		}
+		return nil
 	})
 }

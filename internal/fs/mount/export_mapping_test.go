@@ -34,3 +34,6 @@ func (m *Mount) SetRetentionTimeout(timeout time.Duration) {
 
 // CountRetainedBlocks returns the number of those pipes.
 func (m *Mount) CountRetainedBlocks() int { return m.server.mappings.CountRetainedBlocks() }
+
+// InterceptRetrievals makes function precede each retrieval of a page for its writeback.
+func (m *Mount) InterceptRetrievals(function func()) { m.server.mappings.InterceptRetrievals(function) }

@@ -63,6 +63,9 @@ func (f *mappedFile) retrievePageLocked(offset int64, page *pageCopy) []byte {
 			update = nil
 		}
 		f.mutex.Unlock()
+		if intercept := f.server.retrievalInterceptor.Load(); intercept != nil {
+			(*intercept)()
+		}
 		storedRunCount := update.waitForPause()
 		f.retrievalMutex.Lock()
 		content := f.server.connection.RetrievePages(f.nodeID, offset, pageLength)
@@ -80,6 +83,9 @@ func (f *mappedFile) retrievePageLocked(offset int64, page *pageCopy) []byte {
 		return content
 	}
 }
+
+// InterceptRetrievals makes function precede each retrieval of a page for its writeback. It serves tests.
+func (s *Server) InterceptRetrievals(function func()) { s.retrievalInterceptor.Store(&function) }
 
 // waitForPause returns a count for which isPausedAt has been true. u may be nil.
 func (u *pageUpdate) waitForPause() (storedRunCount int32) {

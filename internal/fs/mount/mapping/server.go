@@ -69,8 +69,9 @@ type Server struct {
 	failedInodes sync.Map
 	failureCount atomic.Uint64
 	// readCount counts the page reads.
-	readCount        atomic.Uint64
-	storeInterceptor atomic.Pointer[func(nodeID uint64) error]
+	readCount            atomic.Uint64
+	storeInterceptor     atomic.Pointer[func(nodeID uint64) error]
+	retrievalInterceptor atomic.Pointer[func()]
 	// inspectingThreads has a key for the ID of each thread that is in inspectPages.
 	inspectingThreads sync.Map
 	// isEnding is set by CommitLastStores.
