@@ -21,6 +21,6 @@ After all nodes had been stopped for 15 s with 100,000 files, and the mount with
 
 **Cost,** only beyond that count: every read on the mount is an event of the gate. A `copy_file_range` at the former end of an idle file that has grown gives `EIO`, once for each thread within 5 s (T223).
 
-**What remains.** Files with pages are renewed however many there are, because an expiry can lose a [direct read into a mapping](n16-read-into-mapping.md). That has no expected failure, and no limit refuses an `open`.
+**What remains.** Files with pages are renewed however many there are, because an expiry can lose a [direct read into a mapping](n16-read-into-mapping.md). `TestIdlePageCachesBeyondTheLimitAreNotRenewed` is an expected failure, and no limit refuses an `open`.
 
 **Tests.** `TestIdleCachesBeyondTheLimitLapseUntilTheirNextUse`, `TestIdleFileBeyondTheLimitShowsRemoteAppends` and `open_files_stall_mount.py`.

@@ -20,4 +20,4 @@ Those cannot wait for a late retrieval, so [a stop](t251-stop-fails-fsync.md) co
 
 **What remains** (by reading). Before Linux 6.16 a writeback has a copy of its page, so it does not keep the page from an eviction or from the guard.
 
-**Test.** `TestDropByTheGuardKeepsAStoreThatRevertsAnUpdate`.
+**Tests.** `TestDropByTheGuardKeepsAStoreThatRevertsAnUpdate`. `TestDropDuringAWritebackKeepsAStoreThatRevertsAnUpdate` is an expected failure on a kernel that permits its drop.

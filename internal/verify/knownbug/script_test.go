@@ -34,6 +34,7 @@ var intermittentBugIDs = map[string]string{
 	// The calls are random, and the bug has shown in one run.
 	"conversion_charges_other_project": "U36",
 	// The load saturates a process only if the machine is slow or busy enough.
+	"open_waits_for_continuous_stores": "T404",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
