@@ -61,3 +61,28 @@ func (c *corruptibleCluster) invertLoggedBytes(index int, pattern []byte, length
 	}
 	require.Fail(c.t, "no segment has the pattern")
 }
+
+// The log keeps a short suffix for a node that is down, and a restart removes its entries from the cache.
+func TestScrubKeepsTheMajorityAfterDamageOfAnAppliedEntry(t *testing.T) {
+	for name, leaderIndex := range map[string]int{"leader": 0, "follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			runCorruptibleCluster(t, func(t *testing.T, c *corruptibleCluster) {
+				c.StopNode(2)
+				c.value = c.value[10_000:] + c.value[:10_000]
+				putValue(t, c.NewClient(), c.value)
+				c.StopNode(0)
+				c.RestartNode(0)
+				c.TransferLeadership(testGroup, leaderIndex)
+				c.invertLoggedBytes(0, []byte(c.value[15_000:25_000]), 4096)
+				time.Sleep(25 * time.Second)
+				c.assertValue()
+
+				c.CrashNode(0)
+				c.RestartNode(0)
+				c.RestartNode(2)
+				c.TransferLeadership(testGroup, 2)
+				c.checkRepair()
+			})
+		})
+	}
+}

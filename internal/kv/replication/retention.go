@@ -63,9 +63,14 @@ func (r *Replica) detachOldEntries() (oldest wal.Position, err error) {
 		if logBytes := r.log.MeasureSuffix(r.log.GetTruncatedIndex()); logBytes > truncation.SmallSuffixBytes && db.GetSurplusBytes() < rowSpaceFactor*int64(logBytes) {
 			retentionStart = 0
 		}
+		// An applied entry serves only a member that is behind, which a snapshot serves too. Its damage must not stop the node.
+		maxTruncatedIndex := r.applier.index
+		if r.LacksRows() {
+			maxTruncatedIndex = 0
+		}
 		if oldest = math.MaxUint64; !r.isShutDown {
 			err = db.WriteBatch(engine.NoSync, func(batch *engine.Batch) (err error) {
-				oldest, err = r.log.DetachEntries(batch, retentionStart)
+				oldest, err = r.log.DetachEntries(batch, retentionStart, maxTruncatedIndex)
 				byteCount = batch.Len()
 				return err
 			})

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -15,6 +16,9 @@ const (
 
 	encodedAttachmentBytes = 8 + 4 + 4
 )
+
+// ErrAttachmentDamaged is the error of ReadOptionalAttachment for bytes that cannot be read intact.
+var ErrAttachmentDamaged = errors.New("attachment is damaged")
 
 // Attachment names bytes that are only in the write-ahead log. It suits a value
 // that is deleted within seconds, which then costs no memtable space and no flush.
@@ -63,6 +67,16 @@ func (e *Engine) ReadAttachment(attachment Attachment) ([]byte, error) {
 	if isCorruption(err) {
 		e.reportCorruption(e.config.Directory, err)
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return data, err
+}
+
+// ReadOptionalAttachment is ReadAttachment for bytes that the caller can drop. It reports damage only as ErrAttachmentDamaged.
+func (e *Engine) ReadOptionalAttachment(attachment Attachment) ([]byte, error) {
+	data, err := e.readAttachment(attachment)
+	if isCorruption(err) {
+		e.config.Logger.Warn("the log is damaged: dropping an entry that the node does not need", "directory", e.config.Directory, "error", err)
+		return nil, fmt.Errorf("%w: %w", ErrAttachmentDamaged, err)
 	}
 	return data, err
 }

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"math"
 
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -18,7 +19,8 @@ func (l *Log) GetAttachment(index uint64) engine.Attachment {
 // DetachEntries moves the data of the oldest entries that are attached before
 // position into their rows. It returns the position of the oldest remaining
 // attachment, which is the highest possible one if there is none.
-func (l *Log) DetachEntries(batch *engine.Batch, position wal.Position) (wal.Position, error) {
+// It truncates the log through a damaged entry whose index is at most maxTruncatedIndex.
+func (l *Log) DetachEntries(batch *engine.Batch, position wal.Position, maxTruncatedIndex uint64) (wal.Position, error) {
 	for index := l.truncatedIndex + 1; index <= l.GetLastIndex(); index++ {
 		summary := l.getSummary(index)
 		if summary.attachment.Position == 0 {
@@ -27,9 +29,15 @@ func (l *Log) DetachEntries(batch *engine.Batch, position wal.Position) (wal.Pos
 		if summary.attachment.Position >= position || batch.Len() >= maxDetachBytes {
 			return summary.attachment.Position, nil
 		}
-		entries, err := l.Entries(index, index+1, 0)
-		if err == nil {
-			err = WriteMessage(batch, encodeKey(l.rangeID, index), ConvertToWire(entries[0]))
+		readAttachment := l.store.engine.ReadAttachment
+		if index <= maxTruncatedIndex {
+			readAttachment = l.store.engine.ReadOptionalAttachment
+		}
+		entry, err := l.getEntry(index, readAttachment)
+		if errors.Is(err, engine.ErrAttachmentDamaged) {
+			err = l.Truncate(batch, index)
+		} else if err == nil {
+			err = WriteMessage(batch, encodeKey(l.rangeID, index), ConvertToWire(entry))
 		}
 		if err != nil {
 			return 0, err

@@ -97,25 +97,32 @@ func (l *Log) Entries(startIndex, endIndex, maxBytes uint64) ([]*raftpb.Entry, e
 		if index > startIndex && summary.totalBytes-baseBytes > maxBytes {
 			break
 		}
-		entry := summary.cached
-		if entry == nil {
-			var err error
-			if entry, err = l.readEntry(index); err != nil {
-				return nil, fmt.Errorf("read entry %d of range %x: %w", index, l.rangeID, err)
-			}
+		entry, err := l.getEntry(index, l.store.engine.ReadAttachment)
+		if err != nil {
+			return nil, err
 		}
 		entries = append(entries, entry)
 	}
 	return entries, nil
 }
 
-func (l *Log) readEntry(index uint64) (*raftpb.Entry, error) {
+func (l *Log) getEntry(index uint64, readAttachment attachmentReader) (entry *raftpb.Entry, err error) {
+	if entry = l.getSummary(index).cached; entry != nil {
+		return entry, nil
+	}
+	if entry, err = l.readEntry(index, readAttachment); err != nil {
+		return nil, fmt.Errorf("read entry %d of range %x: %w", index, l.rangeID, err)
+	}
+	return entry, nil
+}
+
+func (l *Log) readEntry(index uint64, readAttachment attachmentReader) (*raftpb.Entry, error) {
 	value, closer, err := l.store.engine.Get(encodeKey(l.rangeID, index))
 	if err != nil {
 		return nil, err
 	}
 	defer closer.Close()
-	entry, _, err := l.store.decodeRow(index, value)
+	entry, _, err := decodeRow(index, value, readAttachment)
 	return entry, err
 }
 

@@ -60,7 +60,7 @@ func (l *Log) loadRow(index uint64, value []byte) error {
 	if index != l.GetLastIndex()+1 {
 		return fmt.Errorf("log of range %x has index %d after index %d", l.rangeID, index, l.GetLastIndex())
 	}
-	entry, attachment, err := l.store.decodeRow(index, value)
+	entry, attachment, err := decodeRow(index, value, l.store.engine.ReadAttachment)
 	if err != nil {
 		return err
 	}
@@ -82,12 +82,15 @@ func decodeIndex(key []byte) uint64 {
 	return binary.BigEndian.Uint64(key[keyLength-8:])
 }
 
+// attachmentReader is engine.Engine.ReadAttachment or ReadOptionalAttachment.
+type attachmentReader func(engine.Attachment) ([]byte, error)
+
 // decodeRow reads the attachment of the row, if it has one.
-func (s *Store) decodeRow(index uint64, value []byte) (entry *raftpb.Entry, attachment engine.Attachment, err error) {
+func decodeRow(index uint64, value []byte, readAttachment attachmentReader) (entry *raftpb.Entry, attachment engine.Attachment, err error) {
 	row := &wire.RaftEntry{}
 	if err = row.UnmarshalVT(value); err == nil && row.IsAttached {
 		if attachment, err = engine.DecodeAttachment(row.Data); err == nil {
-			row.Data, err = s.engine.ReadAttachment(attachment)
+			row.Data, err = readAttachment(attachment)
 		}
 	}
 	if err != nil {
