@@ -170,10 +170,33 @@ func TestCheckOutlastsADeletionOnFullDisks(t *testing.T) {
 	})
 }
 
+// A backfill may leave three quarters of the reserve.
 func TestTruncationSplitsAnExtentOnFullDisks(t *testing.T) {
+	const fileCount = 200 // They exceed the bytes that a leader admits in 7 s.
+	runWithInlineFiles(t, fileCount, func(t *testing.T, f *inlineFiles) {
+		f.setFreeBytes(scaledReserveBytes * 3 / 4)
+		startTime := time.Now()
+		for index := range fileCount {
+			require.NoError(t, f.truncateFile(index, inlineFileBytes-100))
+		}
+		require.Greater(t, time.Since(startTime), 14*time.Second, "virtual time")
+	})
+}
+
+func TestSplitThatAHoldWouldKeepStopsAtAnEighthOfTheReserve(t *testing.T) {
+	runWithInlineFiles(t, 1, func(t *testing.T, f *inlineFiles) {
+		snapshot, err := f.NewClient().Hold(t.Context(), 0, math.MaxUint64)
+		require.NoError(t, err)
+		defer snapshot.Release()
+		f.setFreeBytes(scaledReserveBytes * 3 / 4)
+		require.ErrorIs(t, f.truncateFile(0, inlineFileBytes-100), kvclient.ErrNoSpace)
+	})
+}
+
+func TestTruncationSplitsAnExtentWithHalfOfTheReserve(t *testing.T) {
 	var err error
 	runWithInlineFiles(t, 1, func(_ *testing.T, f *inlineFiles) {
-		f.setFreeBytes(scaledReserveBytes * 3 / 4)
+		f.setFreeBytes(scaledReserveBytes / 2)
 		err = f.truncateFile(0, inlineFileBytes-100)
 	})
 	knownbug.ExpectFailure(t, "T102", func() error { return err })

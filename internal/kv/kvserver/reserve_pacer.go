@@ -45,6 +45,18 @@ func (p *reservePacer) reserveInterval(interval time.Duration) time.Duration {
 	return delay
 }
 
+// tryReserveInterval is reserveInterval for a caller that needs no delay, and otherwise returns false.
+func (p *reservePacer) tryReserveInterval(interval time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	delay := max(p.nextTime.Sub(now), -pacingBurst)
+	if delay <= 0 {
+		p.nextTime = now.Add(delay + interval)
+	}
+	return delay <= 0
+}
+
 // computeTransactionRate returns the transactions per second that one leader may send to a node with usage.
 // It is never 0, because only a deletion can return space that another program has taken.
 func computeTransactionRate(usage payload.Usage) float64 {

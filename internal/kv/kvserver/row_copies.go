@@ -23,6 +23,10 @@ const (
 	// Copies may take the reserve divided by copyReserveDivisor. Each byte counts twice, because it also enlarges
 	// the compaction that must fit in the rest.
 	copyReserveDivisor = 8
+	// Backfill may keep the reserve divided by backfillReserveDivisor for good, which must not stop every split.
+	// Splits may therefore take their share beyond that, but only as many bytes per splitTimeout as may be in flight,
+	// so that the compactions keep up.
+	backfillReserveDivisor = 4
 	// splitTimeout is how long the split of an extent waits for other copies, and for a compaction.
 	splitTimeout = 7 * time.Second
 	// historyTimeout is the same for history. With maxPacingDelay it must stay below the timeout of a node's own calls, which reclaim inodes.
@@ -31,8 +35,8 @@ const (
 
 // rowCopies describes the stored data that a transaction writes again in one range.
 type rowCopies struct {
-	// totalBytes includes splitBytes, as in mvcc.CopySize, and the history.
-	totalBytes, splitBytes int64
+	// totalBytes includes splitBytes, as in mvcc.CopySize, and historyBytes, which no compaction frees while its hold or snapshot exists.
+	totalBytes, splitBytes, historyBytes int64
 	// holdIDs are the holds that may be ended for the transaction. That of a listing keeps only small rows of one group, and never is.
 	holdIDs []uint64
 	// reserveBytes is the smallest reserve of a replica with little space.
@@ -78,6 +82,7 @@ func (r *rangeServer) estimateCopies(descriptor *wire.RangeDescriptor, transacti
 			}
 		}
 		copies.splitBytes += size.SplitBytes
+		copies.historyBytes += historyBytes
 		copies.totalBytes += size.SplitBytes + historyBytes + size.UpdatedBytes
 	}
 	return copies, reader.Err()
@@ -104,7 +109,7 @@ func (r *rangeServer) admitCopies(ctx context.Context, descriptor *wire.RangeDes
 	release = func() { s.space.copiedBytes.Add(-copies.totalBytes) }
 	for {
 		isNext := s.space.copiedBytes.Add(copies.totalBytes)-copies.totalBytes < copies.reserveBytes/inFlightCopyDivisor
-		if isNext && s.hasSpaceForCopies(ctx, descriptor, copies) {
+		if isNext && (s.hasSpaceForCopies(ctx, descriptor, copies, false) || splitsExtent && s.admitSlowSplit(ctx, descriptor, copies)) {
 			return release, nil
 		}
 		release()
@@ -119,10 +124,20 @@ func (r *rangeServer) admitCopies(ctx context.Context, descriptor *wire.RangeDes
 	}
 }
 
-func (s *Store) hasSpaceForCopies(ctx context.Context, descriptor *wire.RangeDescriptor, copies rowCopies) bool {
+// admitSlowSplit reports whether a split may now use the space beyond the share of backfill.
+func (s *Store) admitSlowSplit(ctx context.Context, descriptor *wire.RangeDescriptor, copies rowCopies) bool {
+	interval := time.Duration(float64(splitTimeout) * float64(copies.totalBytes) * inFlightCopyDivisor / float64(copies.reserveBytes))
+	return copies.historyBytes == 0 && s.hasSpaceForCopies(ctx, descriptor, copies, true) && s.space.splitPacer.tryReserveInterval(interval)
+}
+
+func (s *Store) hasSpaceForCopies(ctx context.Context, descriptor *wire.RangeDescriptor, copies rowCopies, exceedsBackfillShare bool) bool {
 	return !slices.ContainsFunc(descriptor.Replicas, func(replica *wire.ReplicaDescriptor) bool {
 		usage, isKnown := s.findUsage(ctx, replica.NodeId, uint64(copies.totalBytes))
-		return isKnown && usage.UsedReserveBytes+uint64(copies.totalBytes) > usage.GetRowBytes()+usage.GetRowReserveBytes()/copyReserveDivisor
+		limitBytes := usage.GetRowBytes() + usage.GetRowReserveBytes()/copyReserveDivisor
+		if exceedsBackfillShare {
+			limitBytes += usage.GetRowReserveBytes() / backfillReserveDivisor
+		}
+		return isKnown && usage.UsedReserveBytes+uint64(copies.totalBytes) > limitBytes
 	})
 }
 

@@ -23,6 +23,7 @@ import (
 //	asks for a delegation            with the grant only if each replica can withhold its space
 //	checkpoint of a delegation       into that withheld space, and otherwise into half of the reserve
 //	copies stored rows               into an eighth of the reserve, and otherwise if ending holds avoids the copies
+//	splits an extent without a hold  slowly, also into the eighth beyond the quarter of backfill
 //	any other, such as a deletion    always, at the rate of reservePacer
 const (
 	// spacePollInterval is the period in which a checkpoint measures exhausted disks.
@@ -40,7 +41,8 @@ type spaceAccount struct {
 	copiedBytes atomic.Int64
 	// checkpointLock is held by the one checkpoint that is using a reserve.
 	checkpointLock chan struct{}
-	pacer          reservePacer
+	// splitPacer limits the splits of admitSlowSplit, and pacer all transactions.
+	pacer, splitPacer reservePacer
 }
 
 // findUsage is Config.FindPeerUsage for any node.
