@@ -10,7 +10,22 @@ Partly fixed. The developers introduced it with the fix of K32.
 
 **Cost.** Each attempt reads everything again.
 
-**What remains.** The snapshot itself still ends, so `fsck` does not finish if the disks stay full while files keep changing. The split is still refused: `TestTruncationSplitsAnExtentOnFullDisks` is an expected failure. Neither of these designs was built, because each changes the disk format:
+## Splits beyond the share of backfill
+
+A backfill may keep a quarter of the reserve for good, and splits stopped at an eighth, so all of them then failed. A split without history leaves only garbage, so it may now take its eighth beyond that quarter. Each leader admits 1/64 of the reserve in 7 s there, because admitting splits at full speed up to half of the reserve [had left a node stuck](k32-repeated-write-keeps-disks-full.md).
+
+Three disks of 128 MiB were filled with small files, and other files then took a quarter of the reserve of 16 MiB. One process truncated files for 45 s. One run each:
+
+| File size | Before | Now | Least free space now |
+|---|---|---|---|
+| 30 kB | 0 succeeded, 7 failed | 121 succeeded, 0 failed | 10.1 MiB |
+| 120 kB | 0 succeeded, 7 failed | 28 succeeded, 0 failed | 10.1 MiB |
+
+Mass truncations by 32 and 256 processes followed. They failed or timed out in both versions, and `rm -r` then freed the disks. Without the other files, three runs with 256 processes had no error and left no node stuck. `TestTruncationSplitsAnExtentOnFullDisks` passes.
+
+History got no such allowance: no compaction frees it while its hold exists.
+
+**What remains.** The snapshot itself still ends, so `fsck` does not finish if the disks stay full while files keep changing. The split is still refused under a snapshot, beyond that rate, and beyond three eighths of the reserve: `TestTruncationSplitsAnExtentWithHalfOfTheReserve` is an expected failure. Neither of these designs was built, because each changes the disk format:
 
 | Design | Obstacle |
 |---|---|

@@ -515,3 +515,5 @@ Both exemptions of the simulation have since been removed. These changes are unr
 | `TestCorruptBytesAreReportedOnlyIfAMajorityResponds` | It expected `unreadable bytes` while a node was stopped, which was [T500](../bugs/t500-fsck-unreadable-while-node-is-down.md). It expects `unavailable bytes` then, and `unreadable bytes` once the node is back. |
 | `TestMountWithoutGuardExits` | It stops the mount before it kills the guard, so no guard replaces that. Its marker still passes either way: T26 showed in 0 of 15 runs on Linux 7.3. |
 | `TestAsynchronousReadIsNeverTorn` | It has 8 MiB under the race detector too, which took 88 s instead of 45 on a saturated machine. Its io_uring half is now `TestRingReadIsNeverTorn`, with its own timeout. |
+
+`TestTruncationSplitsAnExtentOnFullDisks` must now pass, with 200 files instead of one. The marker of T102 has moved to a test with half of the reserve. Unreviewed.
