@@ -427,6 +427,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [u2-expiry-on-a-healthy-mount](bugs/u2-expiry-on-a-healthy-mount.md) | U2: a healthy mount dropped pinned pages |  |
 | [u3-truncating-create-keeps-pages](bugs/u3-truncating-create-keeps-pages.md) | U3: a truncating `open` that raced with a rename kept the file's pages |  |
 | [t510-earlier-mapping-hides-stores](bugs/t510-earlier-mapping-hides-stores.md) | T510: an `open` on another mount missed the stores to a page of an earlier mapping | [U4](bugs/u4-published-without-stores.md) |
+| [t511-next-leader-misses-writable-cache](bugs/t511-next-leader-misses-writable-cache.md) | T511: an `open` during a failover missed the stores of a healthy mount | [U4](bugs/u4-published-without-stores.md) |
 | [u4-published-without-stores](bugs/u4-published-without-stores.md) | U4: `rename` and `link` published a file without its mapped stores |  |
 | [u5-lost-lock-fence](bugs/u5-lost-lock-fence.md) | U5: a process that had lost its POSIX lock overwrote the next holder's file |  |
 | [u6-idle-open-files](bugs/u6-idle-open-files.md) | U6: idle open files made mappings stale, and stall a mount |  |

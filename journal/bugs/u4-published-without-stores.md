@@ -23,7 +23,7 @@ No call of the writer's mount concerns the file then. So an `open` for reading o
 
 The first design made the opener commit a change, and the mapper flush in its refresh. Read-only credentials cannot commit. And a flush waits for an `msync` before Linux 6.16, which waits for the refresh of the other mount, so two mappers could deadlock.
 
-**Cost.** Such an open takes three more round trips, and waits for the flush. Beside continuous random stores to 64 MiB, on a busy machine, that took up to 12 s (T404, one run). `open_waits_for_continuous_stores.py` is its expected failure. With 256 MiB its longest open took 16.5 s, and the `msync` of the mapper 7.3 s (one run). The wait cannot be narrowed to the stores before the open. The flush already ends with the pages that were dirty at its start, and the writebacks in progress. But such stores keep nearly every page dirty, and nothing tells the earlier bytes of a page from the later ones.
+**Cost.** Such an open takes three more round trips, and waits for the flush. Beside continuous random stores to 64 MiB, on a busy machine, that took up to 12 s (T404, one run). `open_waits_for_continuous_stores.py` is its expected failure. With 256 MiB its longest open took 16.5 s, and the `msync` of the mapper 7.3 s (one run). No way was found to narrow the wait to the stores before the open. By reading, the flush already ends with the pages that were dirty at its start, and the writebacks in progress. But such stores keep nearly every page dirty, and nothing tells the earlier bytes of a page from the later ones.
 
 **What remains.**
 
