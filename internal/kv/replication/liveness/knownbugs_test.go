@@ -32,3 +32,35 @@ func TestThirdSaturatedNodeOfNineAvoidsLeadership(t *testing.T) {
 	peers[0].AvoidsLeadership, peers[1].AvoidsLeadership = true, true
 	knownbug.ExpectFailure(t, "T228", func() error { return checkSaturationDetection(peers, time.Minute) })
 }
+
+func TestEarlierStallOfAllDisksHidesNoStalledDisk(t *testing.T) {
+	const commonStallDuration, maxStall = 3 * time.Second, 2 * time.Second
+	var stalled, healthy SyncMonitor
+	var now time.Duration
+	runSync := func(duration time.Duration, monitors ...*SyncMonitor) {
+		for _, monitor := range monitors {
+			monitor.BeginSync(now)
+		}
+		for endTime := now + duration; now < endTime; now += TickInterval {
+			stalled.Tick()
+			healthy.Tick()
+		}
+		for _, monitor := range monitors {
+			monitor.EndSync(now)
+		}
+	}
+	runSync(commonStallDuration, &stalled, &healthy)
+	for range time.Second / TickInterval {
+		runSync(TickInterval, &stalled, &healthy)
+	}
+	stalled.BeginSync(now)
+	for range maxStall / TickInterval {
+		runSync(TickInterval, &healthy)
+	}
+	knownbug.ExpectFailure(t, "T530", func() error {
+		if latency := healthy.GetLatency(now); !IsDiskSlow(stalled.GetServiceTime(now), []time.Duration{latency, latency}) {
+			return fmt.Errorf("a disk that has stalled for %v is not slow, because its peers report %v", maxStall, latency)
+		}
+		return nil
+	})
+}
