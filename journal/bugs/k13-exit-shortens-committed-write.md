@@ -14,6 +14,6 @@ A prototype with only those replies failed in 2 of 2 plain kills. The mount spen
 
 **Cost.** Each long write populates up to 32 MiB for each idle reader, of which there are about four. The time was not measured.
 
-**What remains.** A kill of the guard too, and kernels before 6.9, which cannot resend a request that the mount has read. The guard would need its ID.
+**What remains.** A kill of the guard too, and kernels before 6.9, which cannot resend a request that the mount has read. The guard would need its ID. An independent test also showed it for `umount -f`, in 8 of 12 timed tries: the kernel ends the connection without a request, so nobody can answer.
 
-**Tests.** `TestUnmountLetsCommittedLongWriteReturnItsLength`, `TestKilledMountLetsCommittedLongWriteReturnItsLength`, `TestBuffersOfReadersArePopulatedUntilRelease`, and the script `killed_mount_shortens_committed_write`. `TestMountThatIsKilledWithItsGuardLetsCommittedLongWriteReturnItsLength` is the expected failure.
+**Tests.** `TestUnmountLetsCommittedLongWriteReturnItsLength`, `TestKilledMountLetsCommittedLongWriteReturnItsLength`, `TestBuffersOfReadersArePopulatedUntilRelease`, and the script `killed_mount_shortens_committed_write`. `TestMountThatIsKilledWithItsGuardLetsCommittedLongWriteReturnItsLength` and `TestForcedUnmountLetsCommittedLongWriteReturnItsLength` are the expected failures.

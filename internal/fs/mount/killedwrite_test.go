@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -70,19 +72,35 @@ func TestMountThatIsKilledWithItsGuardLetsCommittedLongWriteReturnItsLength(t *t
 	if server == nil {
 		return
 	}
-	descriptor, data, lengths := openFile(t, mountPoint+"/file", unix.O_WRONLY|unix.O_CREAT), make([]byte, 3*mebibyte), make(chan int, 1)
+	descriptor, data, results := openFile(t, mountPoint+"/file", unix.O_WRONLY|unix.O_CREAT), make([]byte, 3*mebibyte), make(chan error, 1)
 	go func() {
-		length, _ := unix.Write(descriptor, data)
-		lengths <- length
+		length, err := unix.Write(descriptor, data)
+		results <- checkCommittedLength(length, len(data), err)
 	}()
 	waitUntilStopped(t, server)
 	killGuardOfStoppedMount(t, server)
 	require.NoError(t, server.Process.Kill())
-	knownbug.ExpectFailure(t, "K13", func() error {
-		// The first request has committed the whole call. An error would say that its outcome is unknown.
-		if length := <-lengths; length >= 0 && length != len(data) {
-			return fmt.Errorf("write has returned %d of %d committed bytes", length, len(data))
-		}
-		return nil
-	})
+	knownbug.ExpectFailure(t, "K13", func() error { return <-results })
+}
+
+// MNT_FORCE ends the connection in the kernel, so neither the mount nor its guard can answer the later requests.
+func TestForcedUnmountLetsCommittedLongWriteReturnItsLength(t *testing.T) {
+	file, mountPoint, data := startRemoteFile(t), t.TempDir(), generateBytes(3*mebibyte)
+	var beforeWrite atomic.Pointer[func()]
+	start := mount.NewInterceptedStart(func(handler fuse.RawFileSystem) fuse.RawFileSystem { return writeInterceptor{handler, &beforeWrite} })
+	startMountWith(t, start, openFileSystem(t, file.cluster), mountPoint)
+	beforeWrite.Store(new(func() {
+		beforeWrite.Store(new(func() { assert.NoError(t, mount.Detach(mountPoint)) }))
+	}))
+	length, err := unix.Write(openFile(t, mountPoint+"/file", unix.O_WRONLY), data)
+	requireContent(t, file.path, data)
+	knownbug.ExpectFailure(t, "K13", func() error { return checkCommittedLength(length, len(data), err) })
+}
+
+// checkCommittedLength accepts an error of a committed write, which says that its outcome is unknown.
+func checkCommittedLength(length, committedLength int, writeError error) error {
+	if writeError == nil && length != committedLength {
+		return fmt.Errorf("write has returned %d of %d committed bytes", length, committedLength)
+	}
+	return nil
 }
