@@ -28,6 +28,12 @@ func (i *Inspector) GetChangedPaths(threadID uint32) []string {
 	return nil
 }
 
+// IsCallKnown reports whether GetChangedPaths would recognize a rename of the thread.
+func (i *Inspector) IsCallKnown(threadID uint32) bool {
+	call, err := i.readSystemCall(threadID)
+	return err == nil && !call.isWorker && !call.isNumberUncertain
+}
+
 // readPath returns the string at address in the memory of a thread, or "" if it is unreadable or too long for a path.
 func readPath(threadID uint32, address uint64) string {
 	var buffer [512]byte

@@ -61,6 +61,8 @@ type Node struct {
 	childMove atomic.Pointer[localMove]
 	// isInPlaceholder is cleared only by startMove. See placeholder.go.
 	isInPlaceholder atomic.Bool
+	// hasMovedRemotely reports a directory that has kept its node under a new name, for the mounts on it or below it.
+	hasMovedRemotely atomic.Bool
 	// hasFailedMove is set by startFileMove.
 	hasFailedMove atomic.Bool
 	// hasAppenders reports that a file in this directory has been looked up for O_APPEND.

@@ -74,7 +74,9 @@ type Resolver struct {
 func NewResolver(config Config) *Resolver {
 	shared := environment{Config: config}
 	shared.tasks, shared.ctx = concurrent.NewGroup()
-	return &Resolver{environment: shared, submounts: openSubmountKeeper(shared)}
+	r := &Resolver{environment: shared}
+	r.submounts = openSubmountKeeper(shared, &r.lastLookups)
+	return r
 }
 
 // Close follows the end of the connection and of its requests.

@@ -29,6 +29,7 @@ const submountScanFactor = 4
 // submountKeeper follows the mounts on the directories of this filesystem, in every mount namespace that /proc shows.
 type submountKeeper struct {
 	environment
+	lastLookups *lastLookups
 	// ownCalls maps the ID of a thread to the *fileMove or *insertion that it is making.
 	ownCalls sync.Map
 
@@ -57,9 +58,9 @@ type submountKeeper struct {
 	moveMutex sync.Mutex
 }
 
-func openSubmountKeeper(shared environment) *submountKeeper {
+func openSubmountKeeper(shared environment, lookups *lastLookups) *submountKeeper {
 	descriptor, _ := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	return &submountKeeper{environment: shared, descriptor: descriptor, directories: map[uint64]*Node{}, files: map[*Node]struct{}{}}
+	return &submountKeeper{environment: shared, lastLookups: lookups, descriptor: descriptor, directories: map[uint64]*Node{}, files: map[*Node]struct{}{}}
 }
 
 func (k *submountKeeper) close() { _ = unix.Close(k.descriptor) }
@@ -168,7 +169,17 @@ func (k *submountKeeper) isBelowPlaceholder(n *Node) bool {
 
 // keepSubmounts precedes the reply to a LOOKUP of name, which had the node bound, and has found attributes or, if attributes are nil, no entry.
 // It returns the node that the reply must have, or nil.
-func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) (kept *Node, _ error) {
+func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) (*Node, error) {
+	kept, err := k.followRemoteMove(ctx, threadID, parent, name, bound, attributes)
+	if k.mayAliasRenameSource(threadID, name, kept) {
+		k.retryingThreads.Store(threadID, func() bool { return true })
+		return nil, unix.ESTALE
+	}
+	return kept, err
+}
+
+// followRemoteMove is keepSubmounts for a caller that makes no rename.
+func (k *submountKeeper) followRemoteMove(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) (kept *Node, _ error) {
 	if isNodeOf(bound, attributes) {
 		return bound, nil
 	}
@@ -186,6 +197,7 @@ func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, par
 			}
 			isOwnThread := k.IsOwnThread(threadID)
 			if k.Nodes.rebind(moved, name, func(formerName nodeName) {
+				moved.hasMovedRemotely.Store(true)
 				if k.formerNames.Store(formerName, moved); !isOwnThread {
 					k.callerMoveCount.Add(1)
 				}

@@ -52,6 +52,14 @@ func (l *lastLookups) findDirectory(threadID uint32, name nodeName) (directory, 
 	return slot.directory, slot.grantCount
 }
 
+// hasFoundUnderOtherName reports whether the last lookup of the thread has found directory beside name.
+func (l *lastLookups) hasFoundUnderOtherName(threadID uint32, name nodeName, directory uint64) bool {
+	slot := &l[threadID%lookupSlotCount]
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	return slot.threadID == threadID && slot.directory == directory && slot.name != name && slot.name.parentID == name.parentID
+}
+
 // findVictim returns the directory that the kernel has under name for the RMDIR or RENAME of threadID, or 0.
 // A grant after the thread's lookup is of the victim even if the call has sent that lookup: only a bound node with
 // an entry gets one, and the caller's lock of the parent has kept the kernel from making another entry.
