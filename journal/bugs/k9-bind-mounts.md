@@ -36,6 +36,8 @@ On a busy machine, batches of five renames to distinct names lost the mount in 9
 | A file had only its last former name, although it moves twice if its old name is looked up first | A node keeps the names of all its remote moves | `TestLateRevalidationKeepsBindMountOnFileThroughSeveralRemoteRenames` |
 | `fuse_dentry_revalidate` of Linux 6.1 and 6.12 passes a pointer into the entry's name. A request that is queued during a move has the old parent and length, and the new bytes. This also concerns local renames. | Those mixed names count as former names | `TestRevalidationWithMixedNameKeepsBindMount`, which replaces the name itself |
 
+**A tenth fix** covers a mixed name that is ambiguous, which was found by reading. It can be the name of another cached entry, the whole new name, or the mixed name of an earlier move (`mv one done_1; mv two done_2`). The reply then had another node, which detaches the moved entry, or it resolved a name that another client had removed. If the two names differ in length, the terminator is not the last byte of the request, which proves the move. Such names now have keys of their own, and the latest move owns each. `TestRevalidationWithAmbiguousMixedNameKeepsBindMount` replaces the name itself, and failed before in 7 of its 8 cases. The kernel's own race was not forced.
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
@@ -45,7 +47,7 @@ On a busy machine, batches of five renames to distinct names lost the mount in 9
 - T142 after 5 s of that wait, and for callers with thread ID 0. `TestMovedMountPointResolvesWhileFormerParentStaysLocked` is its expected failure.
 - A mount on a file that leaves a directory that is a bind mount, and returns. The first test of the seventh fix showed this, and its cause is not established.
 - An independent test lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
-- On Linux 6.1 and 6.12, by reading: a mixed name that another cached entry has, or that results from a local exchange. If the mixed name is the whole new one, a call on the old name that overlaps the move succeeds.
+- On Linux 6.1 and 6.12, by reading: a mixed name that results from a local exchange, or that is well formed, as when both names have one length. If another cached entry has the latter, the moved one is detached. If it is the whole new name, a call on the old name that overlaps the move succeeds.
 - A late revalidation that the mount cannot recognize.
 - Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 

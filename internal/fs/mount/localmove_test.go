@@ -178,6 +178,42 @@ func TestRevalidationWithMixedNameKeepsBindMount(t *testing.T) {
 	}
 }
 
+// The mixed name can be that of another cached entry, of the moved entry itself, or the mixed name of an earlier move.
+func TestRevalidationWithAmbiguousMixedNameKeepsBindMount(t *testing.T) {
+	mounts, scheduler := startScheduledPair(t)
+	for formName, form := range map[string]struct{ newName, mixedName, siblingName, newSiblingName string }{
+		"prefix":         {newName: "longer", mixedName: "long", siblingName: "long"},
+		"other-parent":   {newName: "other/ab", mixedName: "ab", siblingName: "ab"},
+		"whole-new-name": {newName: "ab", mixedName: "ab", siblingName: "unrelated"},
+		"earlier-move":   {newName: "done_2", mixedName: "done", siblingName: "one", newSiblingName: "done_1"},
+	} {
+		for mountIndex, renamingMount := range mounts {
+			name := fmt.Sprint("/", formName, mountIndex)
+			root := mounts[0] + name + "/"
+			bindMarker(t, root+"old/child", "content")
+			require.NoError(t, errors.Join(os.Mkdir(root+"other", 0o755), os.Mkdir(root+form.siblingName, 0o755)))
+			sibling := openFile(t, root+form.siblingName, unix.O_PATH)
+			if form.newSiblingName != "" {
+				require.NoError(t, unix.Rename(root+form.siblingName, root+form.newSiblingName))
+			}
+			parent := openFile(t, root, unix.O_PATH)
+			scheduler.beforeLookup.Store(new(func() {
+				assert.NoError(t, unix.Rename(renamingMount+name+"/old", renamingMount+name+"/"+form.newName))
+				assert.NoError(t, repeatCall(t, func() error { return unix.Access(root+form.newName+"/child/marker", unix.F_OK) }))
+				scheduler.replacedName.Store(&form.mixedName)
+			}))
+			err := unix.Faccessat(parent, "old", unix.F_OK, 0)
+			if isLocal := mountIndex == 0; !isLocal || err != nil {
+				assert.ErrorIs(t, err, unix.EINTR, name)
+			}
+			assert.FileExists(t, root+form.newName+"/child/marker")
+			var status unix.Stat_t
+			require.NoError(t, unix.Fstat(sibling, &status))
+			require.Equal(t, status.Ino, getStatus(t, root+cmp.Or(form.newSiblingName, form.siblingName)).Ino)
+		}
+	}
+}
+
 // resolveInode returns the inode of path, or 0 if path is absent. The open sends no request after its last LOOKUP.
 func resolveInode(path string) (uint64, error) {
 	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)

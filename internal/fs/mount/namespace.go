@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -21,7 +22,11 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		if err := s.repeatSearchCheck(ctx, header, parent); err != nil {
 			return err
 		}
-		entry, err := s.resolver.LookUp(ctx, header.Pid, parent.Node, name)
+		lookUp := s.resolver.LookUp
+		if int(header.Length) != int(unsafe.Sizeof(*header))+len(name)+1 {
+			lookUp = s.resolver.LookUpMalformed
+		}
+		entry, err := lookUp(ctx, header.Pid, parent.Node, name)
 		switch {
 		case errors.Is(err, dentry.ErrKeepEntry):
 			return errInterrupted

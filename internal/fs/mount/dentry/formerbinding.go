@@ -4,6 +4,7 @@ package dentry
 // the kernel detaches the entry at its new name. So the table remembers the names that such a request can have.
 
 import (
+	"context"
 	"maps"
 	"slices"
 )
@@ -22,10 +23,15 @@ func (t *Table) recordMoveLocked(n *Node, newName nodeName, move *localMove) {
 		if n.formerNames[name].isMixed {
 			continue
 		}
-		for _, mixed := range listMixedNames(name, newName.name) {
-			if _, isRecorded := n.formerNames[mixed]; !isRecorded && t.bindings[mixed] == nil && t.formerBindings[mixed] == nil {
-				t.addFormerNameLocked(n, mixed, formerName{move: move, isMixed: true})
-			}
+		// Before Linux 6.14, fuse_dentry_revalidate reads the parent, then the length
+		// of the name, and its bytes only when the mount reads the request.
+		mixed, former := nodeName{name.parentID, newName.name}, formerName{move: move, isMixed: true}
+		if _, isRecorded := n.formerNames[mixed]; !isRecorded && t.bindings[mixed] == nil && t.formerBindings[mixed] == nil {
+			t.addFormerNameLocked(n, mixed, former)
+		}
+		if len(newName.name) != len(name.name) {
+			lengthWithTerminator := len(name.name) + 1
+			t.addFormerNameLocked(n, getMalformedName(name.parentID, newName.name[:min(len(newName.name), lengthWithTerminator)]), former)
 		}
 	}
 }
@@ -34,18 +40,13 @@ func (t *Table) recordMoveLocked(n *Node, newName nodeName, move *localMove) {
 type formerName struct {
 	// move is nil unless a caller of this mount has renamed the node.
 	move *localMove
-	// isMixed reports a result of listMixedNames, which the node has never had.
+	// isMixed reports a combination of two names, which the node has never had.
 	isMixed bool
 }
 
-// listMixedNames returns what a revalidation of oldName can request after a move to newComponent. Before Linux 6.14,
-// fuse_dentry_revalidate reads the parent, then the length of the name, and its bytes only when the mount reads the request.
-func listMixedNames(oldName nodeName, newComponent string) []nodeName {
-	lengthWithTerminator := len(oldName.name) + 1
-	return []nodeName{
-		{oldName.parentID, newComponent},
-		{oldName.parentID, newComponent[:min(len(newComponent), lengthWithTerminator)]},
-	}
+// getMalformedName returns the key of a requested component whose terminator is not its last byte. No entry has such a name.
+func getMalformedName(parentID uint64, component string) nodeName {
+	return nodeName{parentID, component + "\x00"}
 }
 
 func (t *Table) addFormerNameLocked(n *Node, name nodeName, former formerName) {
@@ -104,4 +105,22 @@ func (r *Resolver) isLateRevalidation(threadID uint32, name nodeName, last *Node
 		return nil, false
 	}
 	return former.move, true
+}
+
+// LookUpMalformed replaces LookUp if the terminator of component is not the last byte of the request. That proves
+// that the kernel has moved the entry during its revalidation, so component can be the name of an unrelated entry.
+func (r *Resolver) LookUpMalformed(ctx context.Context, threadID uint32, parent *Node, component string) (Entry, error) {
+	name := getMalformedName(parent.ID, component)
+	_, last := r.Nodes.findLastBinding(name)
+	former, hasLeft := r.Nodes.findFormerName(last, name)
+	if !hasLeft {
+		return r.LookUp(ctx, threadID, parent, component)
+	}
+	r.Nodes.grants.RecordRequest(threadID)
+	r.formerParents.Delete(threadID)
+	if entry, isServed, err := r.serveDuringMove(ctx, threadID, parent, former.move, nil); isServed {
+		return entry, err
+	}
+	r.pathWalks.recordLookup(threadID, parent, nil, nil)
+	return Entry{}, ErrKeepEntry
 }
