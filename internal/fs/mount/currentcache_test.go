@@ -1,14 +1,18 @@
 package mount_test
 
 import (
+	"errors"
+	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // The refresh for another client's change waits for a page read, as it does on a slow link.
@@ -23,7 +27,26 @@ func TestOpenDoesNotWaitForBlockedRefresh(t *testing.T) {
 	reader.Go(func() { readBytes() })
 	fetch.wait(t, "fetch of the page")
 	file.write(t, []byte("new"), 0) // An expiry acknowledges this, and the refresh stays blocked.
-	assert.NoError(t, unix.Close(openDescriptor(t, file.path, unix.O_RDONLY)))
+	if hasWritableMappings() {
+		assert.NoError(t, unix.Close(openDescriptor(t, file.path, unix.O_RDONLY)))
+		return
+	}
+	// Without a mapping inode, the kernel drops the pages itself when a reply has a new modification time.
+	knownbug.ExpectFailure(t, "T28", func() error {
+		const openTimeout = 5 * time.Second
+		opened := make(chan struct{})
+		reader.Go(func() {
+			defer close(opened)
+			descriptor, err := unix.Open(file.path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+			assert.NoError(t, errors.Join(err, unix.Close(descriptor)))
+		})
+		select {
+		case <-opened:
+			return nil
+		case <-time.After(openTimeout):
+			return fmt.Errorf("open has waited %v for the blocked page read", openTimeout)
+		}
+	})
 }
 
 // After a pause of the process, the renewal can precede the timer that calls Expire.

@@ -113,7 +113,8 @@ func TestPageReadAfterATruncationDoesNotWaitForAReturnedWrite(t *testing.T) {
 	getResult := startSplice(t, file.descriptor)
 	pageRead.wait(t, "page read")
 	var cached unix.Cachestat_t
-	if unix.Cachestat(uint(file.descriptor), new(unix.CachestatRange), &cached, 0) != nil || cached.Cache == 0 {
+	// A raise of the cached size creates the page of the last byte, which has never been in this range.
+	if unix.Cachestat(uint(file.descriptor), &unix.CachestatRange{Off: 5000, Len: 1}, &cached, 0) != nil || cached.Cache == 0 {
 		releaseRead()
 		getResult()
 		t.Skip("this kernel splices without the page cache, so no write waits for a page")

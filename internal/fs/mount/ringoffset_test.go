@@ -125,7 +125,7 @@ func TestRingReadAtTheFilePositionIsRefusedAfterOrdinaryReads(t *testing.T) {
 			return attributor
 		}), openFileSystem(t, file.cluster), mountPoint)
 	file.write(t, generateBytes(100), 0)
-	request := asyncRequest{descriptor: openFile(t, mountPoint+"/file", unix.O_RDONLY), data: make([]byte, 10), offset: -1}
+	request := asyncRequest{descriptor: openFile(t, mountPoint+"/file", getUncachedReadMode()), data: make([]byte, 10), offset: -1}
 	duplicate, err := unix.FcntlInt(uintptr(request.descriptor), unix.F_DUPFD_CLOEXEC, 0)
 	require.NoError(t, err)
 	defer unix.Close(duplicate)

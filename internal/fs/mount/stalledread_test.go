@@ -37,6 +37,14 @@ func (r replyPageRecorder) Read(cancel <-chan struct{}, input *fuse.ReadIn, dest
 	return r.RawFileSystem.Read(cancel, input, destination)
 }
 
+// getUncachedReadMode returns O_RDONLY, unless such a descriptor reads through the page cache on this kernel.
+func getUncachedReadMode() int {
+	if hasWritableMappings() {
+		return unix.O_RDONLY
+	}
+	return unix.O_RDWR
+}
+
 func TestBlockedReadTakesNoMemoryBeyondItsBudget(t *testing.T) {
 	const holeLength, length = 3 * mebibyte / 4, mebibyte - 8192
 	requireFUSE(t)
@@ -50,7 +58,7 @@ func TestBlockedReadTakesNoMemoryBeyondItsBudget(t *testing.T) {
 	file, _, err := openFileSystem(t, cluster).OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_WRONLY|unix.O_CREAT, 0o644)
 	require.NoError(t, err)
 	require.NoError(t, file.Write(t.Context(), fs.Credentials{}, bytes.NewReader(generateBytes(mebibyte)), mebibyte+holeLength, mebibyte))
-	descriptor, destination := openFile(t, mountPoint+"/file", unix.O_RDONLY), mapFile(t, -1, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	descriptor, destination := openFile(t, mountPoint+"/file", getUncachedReadMode()), mapFile(t, -1, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 
 	fetch := newEvent()
 	cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {

@@ -30,7 +30,12 @@ func stopProcess(t *testing.T, server *exec.Cmd) (resume func()) {
 	resume = func() { _ = server.Process.Signal(unix.SIGCONT) }
 	t.Cleanup(resume)
 	require.NoError(t, server.Process.Signal(unix.SIGSTOP))
-	require.NoError(t, unix.Waitid(unix.P_PID, server.Process.Pid, nil, unix.WSTOPPED, nil))
+	// waitid would also wait for a thread in a call on its own mount, which stops only when that call returns.
+	waitUntil(t, "each thread is stopped or in an uninterruptible call", func() bool {
+		statuses := listThreadFiles(server.Process.Pid, "status")
+		countThreads := func(state string) int { return strings.Count(strings.Join(statuses, ""), "\nState:\t"+state) }
+		return countThreads("T") > 0 && countThreads("T")+countThreads("D") == len(statuses)
+	})
 	return resume
 }
 

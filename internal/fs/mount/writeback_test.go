@@ -67,7 +67,10 @@ func TestCloseOfUnchangedFileNeedsNoMajority(t *testing.T) {
 
 func TestCloseFailsAfterUnpublishedStoresUntilASyncSucceeds(t *testing.T) {
 	file, descriptor, mapping := startDirtyFile(t)
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	file.isolateAfterNextCommit(t)
+	// One late renewal would commit a store that preceded the hook.
+	copyInKernel(t, mapping, []byte("end"))
 	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), unix.EIO)
 	require.ErrorIs(t, closeDuplicate(t, descriptor), unix.EIO)
 	file.reconnect(t)
