@@ -12,6 +12,6 @@
 
 **Cost.** Each lookup of a directory that has moved with its mounts inspects its caller. Such a rename can give `ESTALE` without effect if the directory moves again: 11 of 490 calls in those runs.
 
-**What remains,** by reading. An uninspectable or 32-bit caller whose source entry had a timeout, or that shares thread ID 0 with a concurrent lookup.
+**What remains.** A caller that shares thread ID 0 with a concurrent lookup and, by reading, an uninspectable or 32-bit one whose source entry had a timeout. Left to try: refuse every such caller. Those with thread ID 0 do not wait for the move, so their first `stat` of the new name would often fail.
 
-**Test.** `TestRenameOfDirectoryWithBindMountHasOneWinner` fails without the fix.
+**Tests.** `TestRenameOfDirectoryWithBindMountHasOneWinner` fails without the fix. `TestRenameOfUninspectableCallerHasOneWinnerBesideAnotherLookup` is the expected failure.

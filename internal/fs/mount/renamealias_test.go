@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // targetLookupDelayer calls delay before the next LOOKUP of the name "new".
@@ -71,4 +74,29 @@ func TestRenameOntoRemotelyMovedDirectoryWithBindMountFindsItsEntries(t *testing
 		require.ErrorIs(t, unix.Rename(mounts[0]+"/other", mounts[0]+"/new"), unix.ENOTEMPTY)
 	}
 	requireContent(t, mounts[0]+"/new/mount/marker", []byte("content"))
+}
+
+// All callers outside the PID namespace have thread ID 0, and so share the record of their last lookup.
+func TestRenameOfUninspectableCallerHasOneWinnerBesideAnotherLookup(t *testing.T) {
+	var delayer targetLookupDelayer
+	mounts := startInterceptedPair(t, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		delayer.RawFileSystem = handler
+		return &delayer
+	})
+	bindMarker(t, mounts[0]+"/old/mount", "content")
+	require.NoError(t, errors.Join(os.Chmod(mounts[0], 0o777), os.Mkdir(mounts[0]+"/other", 0o755)))
+	root, other := openFile(t, mounts[0], unix.O_DIRECTORY), openFile(t, mounts[0]+"/other", unix.O_DIRECTORY)
+	delayer.hidesCallers.Store(true)
+	delayer.delay.Store(new(func() {
+		assert.NoError(t, unix.Rename(mounts[1]+"/old", mounts[1]+"/new"))
+		runAsUser(t, hiddenUserID, nil, func() { assert.ErrorIs(t, unix.Fstatat(other, "absent", new(unix.Stat_t), 0), unix.ENOENT) })
+	}))
+	knownbug.ExpectFailure(t, "T522", func() (err error) {
+		runAsUser(t, hiddenUserID, nil, func() {
+			if unix.Renameat(root, "old", root, "new") == nil {
+				err = errors.New("both renames have succeeded")
+			}
+		})
+		return err
+	})
 }
