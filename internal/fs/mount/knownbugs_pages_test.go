@@ -92,14 +92,14 @@ func TestEarlierDescriptorElsewhereReadsUnsyncedStores(t *testing.T) {
 
 // The leader asks no mount for an update with its own write.
 func TestStoreThatFollowsAnOwnWriteObservedElsewhereSurvives(t *testing.T) {
-	var isExposed bool
+	var isExposed atomic.Bool
 	file, mapping := startUpdatedFile(t, 0, func(file *remoteFile, mapping []byte, _ func()) error {
 		// A fix makes this read wait for the update.
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		data := make([]byte, len("REQ"))
 		if _, err := file.writer.ReadAt(ctx, data, 0); err == nil && string(data) == "REQ" {
-			isExposed = true
+			isExposed.Store(true)
 			copyInKernel(t, mapping, []byte("ack"))
 		}
 		return nil
@@ -109,7 +109,7 @@ func TestStoreThatFollowsAnOwnWriteObservedElsewhereSurvives(t *testing.T) {
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	// An expiry or a writeback during the delayed update also keeps the store.
 	knownbug.ExpectIntermittentFailure(t, "U51", func() error {
-		if data := readAt(t, descriptor, len("ack"), 0); isExposed && string(data) != "ack" {
+		if data := readAt(t, descriptor, len("ack"), 0); isExposed.Load() && string(data) != "ack" {
 			return fmt.Errorf("the file has %q after msync", data)
 		}
 		return nil
@@ -153,6 +153,7 @@ func TestOpenElsewhereReportsAFailedWriteback(t *testing.T) {
 func TestDropDuringAWritebackKeepsAStoreThatRevertsAnUpdate(t *testing.T) {
 	var isDropped atomic.Bool
 	var syncError error
+	synced := newEvent()
 	file, mapping := startUpdatedFile(t, 1, func(file *remoteFile, mapping []byte, evictPages func()) error {
 		file.mount.InterceptRetrievals(sync.OnceFunc(func() {
 			drop := newEvent()
@@ -168,10 +169,11 @@ func TestDropDuringAWritebackKeepsAStoreThatRevertsAnUpdate(t *testing.T) {
 		}))
 		copyInKernel(t, mapping, []byte{0})
 		syncError = unix.Msync(mapping, unix.MS_SYNC)
+		synced.signal()
 		return nil
 	})
 	file.write(t, []byte("a\x00b"), 0)
-	if isDropped.Load() {
+	if synced.wait(t, "msync"); isDropped.Load() {
 		knownbug.ExpectFailure(t, "U7", func() error { return syncError })
 	}
 	require.NoError(t, syncError)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/kv/namedsnapshot"
@@ -47,6 +48,21 @@ func startPinnedFileWith(t *testing.T, config testcluster.Config) *pinnedFile {
 	f.input = openFile(t, mountPoint+"/input", unix.O_RDONLY|unix.O_DIRECT)
 	f.descriptor, f.mapping = mapForWriting(t, f.path, pinnedFileLength)
 	return f
+}
+
+// repeatOnPinnedFiles is repeatUntilNoLapse with a new file for each attempt. After a lapse, the guard may have dropped the pages first.
+func repeatOnPinnedFiles(t *testing.T, attempt func(file *pinnedFile, period fs.CachePeriod) (check func())) {
+	for {
+		file, cache := startPinnedFile(t), &callbackCache{func(fs.ContentVersion) {}}
+		set := file.mount.GetFileSystem().AddCache(file.writer.GetInode(), cache)
+		t.Cleanup(func() { set.RemoveCache(cache) })
+		_, period, err := set.ConfirmPeriod(t.Context(), fs.ContentVersion{}, true)
+		require.NoError(t, err)
+		if check := attempt(file, period); period.IsCurrent() {
+			check()
+			return
+		}
+	}
 }
 
 func (f *remoteFile) expireMount() {
@@ -137,19 +153,21 @@ func TestSyncReportsRingReadIntoADroppedPage(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			file := startPinnedFile(t)
-			runStep := func(step func(*testing.T, *pinnedFile)) {
-				if step != nil {
-					step(t, file)
+			repeatOnPinnedFiles(t, func(file *pinnedFile, _ fs.CachePeriod) func() {
+				runStep := func(step func(*testing.T, *pinnedFile)) {
+					if step != nil {
+						step(t, file)
+					}
 				}
-			}
-			file.runRead(t, runIOURing, func() {
-				runStep(scenario.beforeExpiry)
-				file.expireMount()
-				runStep(scenario.afterExpiry)
+				file.runRead(t, runIOURing, func() {
+					runStep(scenario.beforeExpiry)
+					file.expireMount()
+					runStep(scenario.afterExpiry)
+				})
+				runStep(scenario.afterRead)
+				err := scenario.sync(t, file)
+				return func() { require.ErrorIs(t, err, unix.EIO) }
 			})
-			runStep(scenario.afterRead)
-			require.ErrorIs(t, scenario.sync(t, file), unix.EIO)
 		})
 	}
 }
@@ -159,30 +177,36 @@ func TestExpiryFailsNoSyncAfterADeliveredRead(t *testing.T) {
 	if !caller.CanQueryMappings() {
 		t.Skip("the kernel lacks PROCMAP_QUERY")
 	}
-	file := startPinnedFile(t)
-	file.runRead(t, runAIO, file.expireMount)
-	require.Positive(t, file.mount.CountRetainedBlocks())
-	requireMapped(t, []byte("!"), file.mapping[pinnedFileLength-1:])
-	copyInKernel(t, file.mapping[pinnedFileLength-1:], []byte{0})
-	require.NoError(t, unix.Msync(file.mapping[:1], unix.MS_SYNC))
-	require.NoError(t, unix.Msync(file.mapping, unix.MS_SYNC))
+	repeatOnPinnedFiles(t, func(file *pinnedFile, _ fs.CachePeriod) func() {
+		var blockCount int
+		file.runRead(t, runAIO, func() {
+			file.expireMount()
+			blockCount = file.mount.CountRetainedBlocks()
+		})
+		requireMapped(t, []byte("!"), file.mapping[pinnedFileLength-1:])
+		copyInKernel(t, file.mapping[pinnedFileLength-1:], []byte{0})
+		require.NoError(t, unix.Msync(file.mapping[:1], unix.MS_SYNC))
+		require.NoError(t, unix.Msync(file.mapping, unix.MS_SYNC))
+		return func() { require.Positive(t, blockCount) }
+	})
 }
 
 func TestExpiryFailsNoSyncWithoutADirectRead(t *testing.T) {
-	file, expected := startPinnedFile(t), generateBytes(pinnedFileLength)
-	t.Run("mapped", func(t *testing.T) {
-		_, mapping := mapForWriting(t, file.path, pinnedFileLength)
-		copyInKernel(t, mapping, expected)
+	repeatOnPinnedFiles(t, func(file *pinnedFile, period fs.CachePeriod) func() {
+		expected := generateBytes(pinnedFileLength)
+		copyInKernel(t, file.mapping, expected)
 		file.expireMount()
-		require.Positive(t, file.mount.CountRetainedBlocks())
-		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		blockCount := file.mount.CountRetainedBlocks()
+		require.NoError(t, unix.Msync(file.mapping, unix.MS_SYNC))
 		expected[0]++
 		file.write(t, expected[:1], 0)
-		requireMapped(t, expected, mapping)
-		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-		copyInKernel(t, mapping, expected)
+		requireMapped(t, expected, file.mapping)
+		require.NoError(t, unix.Msync(file.mapping, unix.MS_SYNC))
+		copyInKernel(t, file.mapping, expected)
+		require.NoError(t, unix.Msync(file.mapping, unix.MS_SYNC))
+		waitUntil(t, "the pipes of the rewritten pages are closed", func() bool { return file.mount.CountRetainedBlocks() == 0 || !period.IsCurrent() })
+		return func() { require.Positive(t, blockCount) }
 	})
-	waitUntil(t, "the pipes of the rewritten pages are closed", func() bool { return file.mount.CountRetainedBlocks() == 0 })
 }
 
 // The loss is reported, but the program reads the former bytes until then.

@@ -75,7 +75,7 @@ func (f *mappedFile) recordFailureLocked(cause error) {
 
 // reportFailure returns the error of a call at point through handle, which may be nil.
 func (f *mappedFile) reportFailure(handle *Handle, point SyncPoint) error {
-	f.detectLostReads(pagereads.NewSuffix(0))
+	f.detectLostReads()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var cause error

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
-	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
 // directoryFlag turns the node ID of a file into that of its directory. A file has the path
@@ -98,7 +97,7 @@ func (h *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	s.tasks.StartTask(func() {
 		backing := h.getBackingFile(handleID)
 		if backing.handle != nil && backing.handle.getAccessMode() == unix.O_RDWR {
-			backing.file.detectLostReads(pagereads.NewSuffix(0))
+			backing.file.detectLostReads()
 		}
 		backing.file.waitUntilPublished()
 		ctx, cancel := s.config.NewContext(0)

@@ -201,19 +201,27 @@ func (f *mappedFile) watchBlocks(blocks []*retainedBlock, sequence uint64) {
 	f.server.retention.files.Store(f, nil)
 }
 
-// detectLostReads records a failure if a direct read has filled a retained page of interval. It waits for no lock of the kernel.
-func (f *mappedFile) detectLostReads(interval pagereads.Interval) {
+// detectLostReads records a failure if a direct read has filled a retained page. It waits for no lock of the kernel.
+func (f *mappedFile) detectLostReads() { f.compareBlocks(pagereads.NewSuffix(0), pagereads.Interval{}) }
+
+// detectLostReadsBeforeSupply is detectLostReads for a page read of interval. A store to its pages would end the watch of their predecessors.
+func (f *mappedFile) detectLostReadsBeforeSupply(interval pagereads.Interval) {
+	f.compareBlocks(interval, interval)
+}
+
+// compareBlocks runs compareBlock for the blocks that overlap interval.
+func (f *mappedFile) compareBlocks(interval, unsupplied pagereads.Interval) {
 	f.retentionMutex.Lock()
 	defer f.retentionMutex.Unlock()
 	for _, block := range f.retainedBlocks {
 		if block.interval.Overlaps(interval) {
-			f.compareBlock(block)
+			f.compareBlock(block, unsupplied)
 		}
 	}
 }
 
-// compareBlock requires retentionMutex.
-func (f *mappedFile) compareBlock(block *retainedBlock) {
+// compareBlock requires retentionMutex. The current pages of unsupplied have no content yet, although Linux 6.12 would retrieve them.
+func (f *mappedFile) compareBlock(block *retainedBlock, unsupplied pagereads.Interval) {
 	for offset, content := range block.pipe.peekPages() {
 		f.mutex.Lock()
 		digest, isWatched := block.digests[offset]
@@ -221,7 +229,7 @@ func (f *mappedFile) compareBlock(block *retainedBlock) {
 		if !isWatched || digest == maphash.Bytes(f.server.retention.seed, content) {
 			continue
 		}
-		mayBeDelivered := f.mayHaveDeliveredRead(offset, content)
+		mayBeDelivered := (offset < unsupplied.Offset || offset >= unsupplied.EndOffset) && f.mayHaveDeliveredRead(offset, content)
 		f.mutex.Lock()
 		if _, isWatched = block.digests[offset]; isWatched && !mayBeDelivered {
 			f.recordFailureLocked(errDroppedReadBuffer)
@@ -272,7 +280,7 @@ func (f *mappedFile) releaseBlocks(isFinal bool) {
 			continue
 		}
 		if isWatched {
-			f.compareBlock(block)
+			f.compareBlock(block, pagereads.Interval{})
 		}
 		block.pipe.close()
 		f.server.retention.blockCount.Add(-1)

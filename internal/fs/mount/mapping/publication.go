@@ -15,7 +15,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount/pagereads"
 )
 
 // maxPublishingCount bounds the concurrent flushes of PublishAllStores.
@@ -120,7 +119,7 @@ func (f *mappedFile) CommitStores(ctx context.Context) error {
 	if err := f.flushStores(ctx); err != nil {
 		return err
 	}
-	f.detectLostReads(pagereads.NewSuffix(0))
+	f.detectLostReads()
 	published := f.getLastPublication()
 	if isClosed(published) {
 		return nil

@@ -91,8 +91,7 @@ func (f *mappedFile) attemptRead(ctx context.Context, read *pagereads.Read, set 
 		return false, errBeyondEnd
 	}
 	clear(destination[length:])
-	// A store to the new pages would end the watch of their predecessors.
-	f.detectLostReads(pagereads.Interval{Offset: offset, EndOffset: endOffset})
+	f.detectLostReadsBeforeSupply(pagereads.Interval{Offset: offset, EndOffset: endOffset})
 	return f.supplyPages(read, view, destination[:length], offset), nil
 }
 
