@@ -28,3 +28,5 @@ The election timeout doubled only up to 6.4 s, and each step of an election wait
 In virtual time, nine ranges whose two remaining nodes had syncs of 4.5 s elected no leader in 54 s, and now all do in 18 to 23 s. With 2 s, it was 20 s and is 10 s (`TestRangesWithSlowSyncsElectLeaders`). With 9 s they still elected none, because such a node counted as stalled.
 
 A node is stalled once a sync has taken 10 s, but the measured wait could span an earlier sync too. It now counts from the last completed sync (`logWriter.checkStall`). That test has the cases of 7 and 9 s, which failed in 5 and 4 of 5 runs before. A disk whose single sync takes 10 s still counts as failed, so a majority of those is an outage.
+
+**Still open.** With `--sync-seconds 9`, the script still fails: 109 calls gave `EIO` and 348 succeeded, against 112 and 118 before, in one run each. With 4.5 s it passes, and a slow commit takes about three syncs. At 9 s that exceeds the timeout of 25 s, as does an election, which reports no progress. Left to try: extend a call's timeout by the sync latency of its range. `TestTransactionOutlastsAnElectionWithSlowSyncs` is the expected failure.
