@@ -29,6 +29,8 @@ const (
 	maxRetainingFileCount = 8
 	// defaultRetentionTimeout bounds the delay of a drop. The guard repeats one that takes 40 ms.
 	defaultRetentionTimeout = 10 * time.Millisecond
+	// recentWritebackDuration exceeds the time from the flush at a missed renewal to the expiry.
+	recentWritebackDuration = 3 * time.Second
 	// retentionSweepCount is the number of sweeps with a current subscription after which the direct reads are taken to have ended.
 	retentionSweepCount = 60
 )
@@ -49,6 +51,7 @@ type retentionBudget struct {
 type retentionState struct {
 	// recentBlockOffsets holds the blocks of the last writebacks, the latest last.
 	recentBlockOffsets []int64
+	lastWritebackTime  time.Time
 	// retainedBlocks changes only under retentionMutex too.
 	retainedBlocks []*retainedBlock
 }
@@ -79,6 +82,7 @@ func (f *mappedFile) recordDirtyPagesLocked(interval pagereads.Interval) {
 		}
 		f.recentBlockOffsets = append(f.recentBlockOffsets, offset)
 	}
+	f.lastWritebackTime = time.Now()
 	f.forgetRetainedPagesLocked(interval)
 }
 
@@ -99,17 +103,22 @@ func (f *mappedFile) retainDirtyPages() (watchPages func()) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(s.retention.timeout.Load()))
 	defer cancel()
 	f.mutex.Lock()
-	sequence := f.pages.sequence
+	sequence, isIdle := f.pages.sequence, time.Since(f.lastWritebackTime) > recentWritebackDuration
 	f.mutex.Unlock()
+	// All files expire together, and a queue of the idle ones would use up the timeout of the others.
+	if isIdle && !s.retention.threadSlots.TryAcquire(1) || !isIdle && s.retention.threadSlots.Acquire(ctx, 1) != nil {
+		return func() {}
+	}
 	// A splice can wait for the whole outage, if the kernel has evicted its page and is reading it again.
 	filled := make(chan *retainedBlock)
-	s.tasks.StartTask(func() {
+	if !s.tasks.StartTask(func() {
 		defer close(filled)
-		if s.retention.threadSlots.Acquire(ctx, 1) == nil {
-			defer s.retention.threadSlots.Release(1)
-			_ = f.inspectPages(func(descriptor int) error { return f.fillPipes(ctx, descriptor, filled) }) // The drop must not fail.
-		}
-	})
+		defer s.retention.threadSlots.Release(1)
+		_ = f.inspectPages(func(descriptor int) error { return f.fillPipes(ctx, descriptor, filled) }) // The drop must not fail.
+	}) {
+		s.retention.threadSlots.Release(1)
+		return func() {}
+	}
 	var blocks []*retainedBlock
 	for {
 		select {
