@@ -53,5 +53,5 @@ Nothing but a direct read changes a page after its drop, and a pin dirties its p
 
 - The guard drops the pages, because the mount is stopped or 40 ms late. It has no descriptor of a mapping inode, does not know the earlier writebacks, and would have to hand its pipes over. The script is an expected failure with `TRIGGER=stop`.
 - The read ends between the drop and the first hash, as a short read of a local disk does.
-- The page exceeds one of the bounds above.
+- The page exceeds one of the bounds above. An independent test found the loss silent in 8 of 8 outages beside 300 idle writable mappings, in 2 of 4 beside 32, and in 1 of 12 without any, on busy cores. A file without a writeback in the last 3 s now waits for no thread. That left 3 of 4 and 0 of 4 (one run each), and has no test of its own.
 - The program stores to the same page before the read ends.
