@@ -11,6 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 func TestBindMountSurvivesLocalRemovalOfFormerParent(t *testing.T) {
@@ -90,4 +93,14 @@ func (d *lookupDelayer) Lookup(cancel <-chan struct{}, header *fuse.InHeader, na
 		(*delay)()
 	}
 	return d.RawFileSystem.Lookup(cancel, header, name, out)
+}
+
+// T523: without its entry, the child looks to each search of its path as one that has moved between two of its reads.
+func TestRemovalOfParentOfMovingDirectoryGivesNoEAGAIN(t *testing.T) {
+	file := startRemoteFile(t)
+	parentPath := file.path + "-parent"
+	bindMarker(t, parentPath+"/child/mount", "content")
+	_, err := file.cluster.NewClient().CommitIdempotent(t.Context(), kvclient.Delete(getStatus(t, parentPath).Ino, schema.EntryKey("child")))
+	require.NoError(t, err)
+	require.ErrorIs(t, unix.Rmdir(parentPath), unix.ESTALE)
 }

@@ -20,7 +20,7 @@ func (k *submountKeeper) keepFormerChildMounts(ctx context.Context, threadID uin
 		return nil
 	}
 	victimPath, err := k.findDirectoryPath(ctx, victim.Inode)
-	if errno := fs.GetErrno(err); errno == unix.ENOENT {
+	if errno := fs.GetErrno(err); errno == unix.ENOENT || errno == unix.EAGAIN {
 		return unix.ESTALE // The kernel repeats its lookup.
 	} else if err != nil {
 		return err
@@ -29,7 +29,8 @@ func (k *submountKeeper) keepFormerChildMounts(ctx context.Context, threadID uin
 	maps.DeleteFunc(paths, func(_ *Node, path string) bool {
 		return strings.HasPrefix(filepath.Clean(path), filepath.Clean(victimPath)+"/")
 	})
-	if err == nil && k.moveDirectories(ctx, paths) {
+	// EAGAIN means that a child has moved during the search of its path.
+	if fs.GetErrno(err) == unix.EAGAIN || err == nil && k.moveDirectories(ctx, paths) {
 		k.retryingThreads.Store(threadID, func() bool { return true })
 		return unix.ESTALE // The kernel repeats the call once. After EINTR, fuse_rmdir would detach the mounts itself.
 	}
