@@ -31,6 +31,7 @@ var intermittentBugIDs = map[string]string{
 	"munmap_leaves_remote_mapping_stale":  "T57",
 	"closed_gate_kill_gives_eperm":        "T232",
 	"remote_truncation_interrupts_splice": "N36",
+	"exchanges_leave_name_interrupted":    "T524",
 	// The calls are random, and the bug has shown in one run.
 	"conversion_charges_other_project": "U36",
 	// The load saturates a process only if the machine is slow or busy enough.
