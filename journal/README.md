@@ -463,6 +463,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t455-overload-fails-writes](bugs/t455-overload-fails-writes.md) | T455: writes fail on an overloaded machine |  |
 | [t530-common-stall-hides-stalled-disk](bugs/t530-common-stall-hides-stalled-disk.md) | T530: a short stall of all disks hides the next stall of one |  |
 | [t501-scrub-stops-needed-node](bugs/t501-scrub-stops-needed-node.md) | T501: the scrub of the log stopped a node that the majority needed |  |
+| [t502-decommission-ignores-retained-parts](bugs/t502-decommission-ignores-retained-parts.md) | T502: `node decommission` ignores the parts that a former member retains |  |
 | [t500-fsck-unreadable-while-node-is-down](bugs/t500-fsck-unreadable-while-node-is-down.md) | T500: `fsck` called a file unreadable while its last copy's node was only down |  |
 | [u26-recovery-keeps-stale-pins-and-locks](bugs/u26-recovery-keeps-stale-pins-and-locks.md) | U26: after `node recover`, clients acted on pins and locks that had gone back | [T450](bugs/t450-recovery-loses-open-files-and-fences.md) |
 | [u27-recovery-loses-settings](bugs/u27-recovery-loses-settings.md) | U27: after `node recover`, a quota limited nothing, or ACLs were off |  |
