@@ -440,6 +440,8 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t520-remount-skips-sync-barrier](bugs/t520-remount-skips-sync-barrier.md) | T520: `syncfs` skipped the stores of a mount that had started read-only |  |
 | [t521-unlock-precedes-abandoned-change](bugs/t521-unlock-precedes-abandoned-change.md) | T521: a lock was released while its holder's change of another file could still commit |  |
 | [t522-rename-succeeds-without-effect](bugs/t522-rename-succeeds-without-effect.md) | T522: the rename of a directory with a bind mount succeeded without effect |  |
+| [t523-rmdir-gives-eagain](bugs/t523-rmdir-gives-eagain.md) | T523: `rmdir` gave `EAGAIN` beside the remote move of a directory with a bind mount |  |
+| [t524-exchanges-leave-name-interrupted](bugs/t524-exchanges-leave-name-interrupted.md) | T524: a name gives `EINTR` without end after exchanges of directories with bind mounts |  |
 | [u9-read-into-write-only-mapping](bugs/u9-read-into-write-only-mapping.md) | U9: `read` into a mapping with `PROT_WRITE` alone gave `EFAULT` |  |
 | [u11-late-update-had-no-test](bugs/u11-late-update-had-no-test.md) | U11: the cancellation of a late update had no test |  |
 | [u12-undelete-destroys-live-entries](bugs/u12-undelete-destroys-live-entries.md) | U12: the undelete replaced and restricted live entries |  |
