@@ -51,18 +51,25 @@ func startPinnedFileWith(t *testing.T, config testcluster.Config) *pinnedFile {
 }
 
 // repeatOnPinnedFiles is repeatUntilNoLapse with a new file for each attempt. After a lapse, the guard may have dropped the pages first.
-func repeatOnPinnedFiles(t *testing.T, attempt func(file *pinnedFile, period fs.CachePeriod) (check func())) {
-	for {
-		file, cache := startPinnedFile(t), &callbackCache{func(fs.ContentVersion) {}}
-		set := file.mount.GetFileSystem().AddCache(file.writer.GetInode(), cache)
-		t.Cleanup(func() { set.RemoveCache(cache) })
-		_, period, err := set.ConfirmPeriod(t.Context(), fs.ContentVersion{}, true)
-		require.NoError(t, err)
-		if check := attempt(file, period); period.IsCurrent() {
-			check()
-			return
-		}
+func repeatOnPinnedFiles(t *testing.T, attempt func(t *testing.T, file *pinnedFile, period fs.CachePeriod) (check func())) {
+	requireWritableMappings(t)
+	const maxAttemptCount = 10
+	hasLapsed := true
+	for index := 0; index < maxAttemptCount && hasLapsed; index++ {
+		hasLapsed = false
+		t.Run(fmt.Sprint("attempt ", index), func(t *testing.T) {
+			file, cache := startPinnedFile(t), &callbackCache{func(fs.ContentVersion) {}}
+			set := file.mount.GetFileSystem().AddCache(file.writer.GetInode(), cache)
+			defer set.RemoveCache(cache)
+			_, period, err := set.ConfirmPeriod(t.Context(), fs.ContentVersion{}, true)
+			require.NoError(t, err)
+			check := attempt(t, file, period)
+			if hasLapsed = !period.IsCurrent(); !hasLapsed {
+				check()
+			}
+		})
 	}
+	require.False(t, hasLapsed, "the subscription has lapsed in each of %d attempts", maxAttemptCount)
 }
 
 func (f *remoteFile) expireMount() {
@@ -153,7 +160,7 @@ func TestSyncReportsRingReadIntoADroppedPage(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			repeatOnPinnedFiles(t, func(file *pinnedFile, _ fs.CachePeriod) func() {
+			repeatOnPinnedFiles(t, func(t *testing.T, file *pinnedFile, _ fs.CachePeriod) func() {
 				runStep := func(step func(*testing.T, *pinnedFile)) {
 					if step != nil {
 						step(t, file)
@@ -177,7 +184,7 @@ func TestExpiryFailsNoSyncAfterADeliveredRead(t *testing.T) {
 	if !caller.CanQueryMappings() {
 		t.Skip("the kernel lacks PROCMAP_QUERY")
 	}
-	repeatOnPinnedFiles(t, func(file *pinnedFile, _ fs.CachePeriod) func() {
+	repeatOnPinnedFiles(t, func(t *testing.T, file *pinnedFile, _ fs.CachePeriod) func() {
 		var blockCount int
 		file.runRead(t, runAIO, func() {
 			file.expireMount()
@@ -192,7 +199,7 @@ func TestExpiryFailsNoSyncAfterADeliveredRead(t *testing.T) {
 }
 
 func TestExpiryFailsNoSyncWithoutADirectRead(t *testing.T) {
-	repeatOnPinnedFiles(t, func(file *pinnedFile, period fs.CachePeriod) func() {
+	repeatOnPinnedFiles(t, func(t *testing.T, file *pinnedFile, period fs.CachePeriod) func() {
 		expected := generateBytes(pinnedFileLength)
 		copyInKernel(t, file.mapping, expected)
 		file.expireMount()
