@@ -33,12 +33,12 @@ The first design made the opener commit a change, and the mapper flush in its re
 
 **Tests.** `TestOpenElsewhereCommitsStoresFirst`, `TestOpenWaitsForTheFlushOfAWritableCacheAcrossLeaders`. `TestEarlierDescriptorElsewhereReadsUnsyncedStores`, `TestOpenElsewhereOmitsNoStoreOfAnIsolatedMount` and `TestOpenElsewhereReportsAFailedWriteback` are expected failures.
 
-## Why no design covers a cut-off or stopped mapper
+## Why no design covers a cut-off mapper
 
-This proof is unreviewed. It assumes that an `open` with a majority of the nodes succeeds within some bound after the death of one mount, and that a store to a cached page waits for no other machine. The latter is the kernel's: `fuse_page_mkwrite` sends no request.
+A review rejected this proof for a mount that is only stopped, because its guard still runs and takes the writebacks. That case stays open. The proof assumes that an `open` with a majority of the nodes succeeds within some bound after the death of one mount, and that a store to a cached page waits for no other machine. The latter is the kernel's: `fuse_page_mkwrite` sends no request.
 
 1. In run A, a mount maps a page with `O_RDWR`, loads it, and dies at time t. An `open` elsewhere must succeed by t plus the bound, and its read gives the committed bytes.
-2. In run B, a program stores to that page just before t, and the mount is cut off or stopped from t until after that bound. The program announces the file by another channel.
+2. In run B, a program stores to that page just before t, and the mount is cut off, or frozen together with its guard, from t until after that bound. The program announces the file by another channel.
 3. The store has sent nothing, so every other machine gets the same messages in both runs. The `open` and the read of run B therefore give the bytes without the store.
 
 An error or an unbounded wait in B is also one in A, for every file that a dead mount had mapped with `O_RDWR`. A longer wait only moves the bound. The other two cases are not proved: a request for each read, and a result of the request, would cover them.
