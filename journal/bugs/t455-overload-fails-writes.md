@@ -22,8 +22,10 @@ Twelve nodes and 50 mounts ran on two cores, and each mount handed off 16 MiB. B
 | Cause | Evidence | Fix |
 |---|---|---|
 | A sliding timeout compared its new deadline with a later reading of the clock. A process that lost the processor for 100 ms between them timed out. | One write failed with a timeout after 15 s instead of 25. By reading, only the health check of a replicated piece can do that. | `clock.WithSlidingTimeout` reads the clock first. That also covers the five other timeouts that poll. |
-| A call's extension used the delay and the reachability at the instant of the expiry. An overloaded node has no delay after a fast second, and is often suspected. | The other write failed after 28 s on a range whose members alternated between those states. | The extension uses the highest delay of the overload, and only failed members count against the majority. |
+| A call's extension used the delay and the reachability at the instant of the expiry. An overloaded node has no delay after a fast second, and is often suspected. | The other write failed after 28 s on a range whose members alternated between those states. | The extension uses the highest delay of the last 25 s, and only failed members count against the majority. |
 | The staging of a large write had no extension. | The failed call of 30da106c above | It has that of a read, and shares it with the call that waits for it. |
+
+In one further pair on tmpfs, c42a2827 failed one write in its staging, and the first form of the fix none. They wrote 206 and 268 MB, with 1,421 and 1,400 suspicions. A review found that this form kept its highest delay for as long as any delay lasted (`TestPeakDelayFallsDuringAMilderOverload`).
 
 **Cost.** For 25 s after an overload, a call to a range that answers but commits nothing fails up to 48 delays later. If the range loses its majority then, a call can fail later by the time until those nodes count as failed.
 

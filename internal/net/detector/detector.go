@@ -1,6 +1,9 @@
 package detector
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // TickInterval is the period of Detector.Tick. The caller schedules each tick from the end
 // of the previous one, so a pause of its own process counts as one tick.
@@ -17,7 +20,7 @@ var (
 // maxPingTimeout is the ping timeout of a slow peer, which should receive few pings.
 const maxPingTimeout = 500 * time.Millisecond
 
-// peakDelayLifetime is the time without a delay after which GetPeakDelay returns 0. It spans the timeout of a call.
+// peakDelayLifetime is how long a delay counts for GetPeakDelay. It spans the timeout of a call.
 const peakDelayLifetime = 25 * time.Second
 
 // State is what a Detector has concluded about its peer.
@@ -35,21 +38,27 @@ type Detector struct {
 	estimator delayEstimator
 	// waitDuration is the sum of the consecutive ticks in which expected bytes did not arrive.
 	waitDuration time.Duration
-	// peakDelay is the highest delay of the overload that a tick last observed at lastDelayTime.
-	peakDelay     time.Duration
-	lastDelayTime time.Time
+	// peaks holds the recent delays that no later tick has reached, so the oldest is the highest.
+	peaks []delayPeak
+}
+
+type delayPeak struct {
+	delay      time.Duration
+	expiryTime time.Time
 }
 
 // GetDelay returns a round-trip time that the peer reaches repeatedly, or 0 if the peer is fast.
 func (d *Detector) GetDelay() time.Duration { return d.estimator.delay }
 
-// GetPeakDelay returns the highest delay since the peer was last fast for peakDelayLifetime. An overloaded
+// GetPeakDelay returns the highest delay of the last peakDelayLifetime. An overloaded
 // peer answers fast for a second now and then, so GetDelay at one instant says little about a long wait.
 func (d *Detector) GetPeakDelay(now time.Time) time.Duration {
-	if now.Sub(d.lastDelayTime) >= peakDelayLifetime {
-		return d.GetDelay()
+	for _, peak := range d.peaks {
+		if now.Before(peak.expiryTime) {
+			return max(peak.delay, d.GetDelay())
+		}
 	}
-	return max(d.peakDelay, d.GetDelay())
+	return d.GetDelay()
 }
 
 // GetWaitDuration returns the time for which expected bytes have not arrived.
@@ -74,8 +83,9 @@ func (d *Detector) Tick(now time.Time, expectsBytes, hasReceivedBytes bool) Stat
 		// The wait since the ping is the only measurement on connections with long transfers.
 		d.estimator.recordWait(max(d.waitDuration-d.GetPingTimeout(), 0), now)
 	}
-	if d.GetDelay() > 0 {
-		d.peakDelay, d.lastDelayTime = d.GetPeakDelay(now), now
+	if delay := d.GetDelay(); delay > 0 {
+		d.peaks = slices.DeleteFunc(d.peaks, func(peak delayPeak) bool { return peak.delay <= delay || !now.Before(peak.expiryTime) })
+		d.peaks = append(d.peaks, delayPeak{delay, now.Add(peakDelayLifetime)})
 	}
 	if d.waitDuration += TickInterval; hasReceivedBytes || !expectsBytes {
 		d.RestartWait()

@@ -122,3 +122,13 @@ func TestPeakDelayOutlastsTheDelay(t *testing.T) {
 	assert.Equal(t, time.Second, d.GetPeakDelay(d.now))
 	assert.Zero(t, d.GetPeakDelay(d.now.Add(5*time.Second)))
 }
+
+func TestPeakDelayFallsDuringAMilderOverload(t *testing.T) {
+	d := newTestDetector()
+	d.recordRoundTrips(5, 3*time.Second)
+	for range 200 {
+		d.Tick(d.now, false, false)
+		d.recordRoundTrips(1, 250*time.Millisecond)
+	}
+	assert.Equal(t, 250*time.Millisecond, d.GetPeakDelay(d.now))
+}
