@@ -31,6 +31,7 @@ func (s *server) openCreatedElsewhere(ctx context.Context, input *fuse.CreateIn,
 	}
 	truncates := input.Flags&unix.O_TRUNC != 0
 	if truncates {
+		defer s.fileSystem.RetainLocksUntilSettled(inode) // The request names only the directory.
 		if err := s.mappings.FlushStores(ctx, inode); err != nil {
 			return nil, nil, err
 		}
