@@ -23,6 +23,7 @@ var bugIDs = map[string]string{
 	"expiry_loses_pinned_read":   "N16",
 	"copy_after_outage_fails":    "T223",
 	"deadlock_across_two_mounts": "T235",
+	"copy_fails_on_own_flush":    "T558",
 }
 
 // intermittentBugIDs has the scripts of the same kind whose bug does not show in every run.
