@@ -3,6 +3,7 @@ package mount_test
 import (
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,8 +56,18 @@ func TestSyncfsDuringAnotherCommitsItsOwnStores(t *testing.T) {
 	mapping.storeByte(t, 0, 1)
 	go func() { results <- unix.Syncfs(directory) }()
 	committed.wait(t, "first commit")
-	mapping.storeByte(t, mebibyte-1, 2)
+	var processID int
+	require.NoError(t, mapping.process.callFunction(&processID, "call_libc", "getpid"))
+	storeResults := make(chan error, 1)
+	go func() {
+		storeResults <- mapping.process.callFunction(nil, "store_bytes", mapping.address+mebibyte-1, []byte{2})
+	}()
+	// Linux 6.12 can write the page back between the fault and the store, which then waits for the first syncfs.
+	waitUntil(t, "the store has ended or waits for a writeback", func() bool {
+		return len(storeResults) > 0 || slices.Contains(listThreadFiles(processID, "wchan"), "fuse_wait_on_page_writeback")
+	})
 	stored.signal()
+	require.NoError(t, <-storeResults)
 	require.NoError(t, unix.Syncfs(directory))
 	require.EqualValues(t, 2, file.readCommittedByte(t, mebibyte-1))
 	require.NoError(t, <-results)
