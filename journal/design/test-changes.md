@@ -477,6 +477,11 @@ The tests of a stopped mount in `stop_test.go` allowed its dirty pages to stay c
 |---|---|
 | `killDuringInvalidation` starts a readahead, and repeats its invalidation every 100 ms | A splice locks no page on that kernel, so the set-up failed. The checks are unchanged. |
 | `TestPageReadAfterATruncationDoesNotWaitForAReturnedWrite` is skipped if its splice has no cached page | Its order cannot occur on such a kernel |
+| That skip examines only the second page (unreviewed) | A raise of the size had created another. It still runs on Linux 7.3. |
+| Before Linux 6.12, `TestOpenDoesNotWaitForBlockedRefresh` is the expected failure of T28, and two tests of direct reads open with `O_RDWR` (unreviewed) | `O_RDONLY` reads through the page cache there. They are unchanged on later kernels. |
+| `TestCloseFailsAfterUnpublishedStoresUntilASyncSucceeds` stores after it has installed its hook (unreviewed) | A late renewal can commit an earlier store. The checks are unchanged. |
+| `stopProcess` waits until each thread is stopped or uninterruptible, instead of calling `waitid` (unreviewed) | A thread in a call on its own mount cannot stop, and stops before it runs any code again |
+| `TestSyncfsDuringAnotherCommitsItsOwnStores` also ends its hook if the second store waits in `fuse_wait_on_page_writeback` (unreviewed) | That store waited for the hook. Such a run does not force the order. |
 
 ## Review of the changes from a410e5a1 to 5eff448f
 
