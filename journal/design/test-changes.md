@@ -477,11 +477,11 @@ The tests of a stopped mount in `stop_test.go` allowed its dirty pages to stay c
 |---|---|
 | `killDuringInvalidation` starts a readahead, and repeats its invalidation every 100 ms | A splice locks no page on that kernel, so the set-up failed. The checks are unchanged. |
 | `TestPageReadAfterATruncationDoesNotWaitForAReturnedWrite` is skipped if its splice has no cached page | Its order cannot occur on such a kernel |
-| That skip examines only the second page (unreviewed) | A raise of the size had created another. It still runs on Linux 7.3. |
-| Before Linux 6.12, `TestOpenDoesNotWaitForBlockedRefresh` is the expected failure of T28, and two tests of direct reads open with `O_RDWR` (unreviewed) | `O_RDONLY` reads through the page cache there. They are unchanged on later kernels. |
-| `TestCloseFailsAfterUnpublishedStoresUntilASyncSucceeds` stores after it has installed its hook (unreviewed) | A late renewal can commit an earlier store. The checks are unchanged. |
-| `stopProcess` waits until each thread is stopped or uninterruptible, instead of calling `waitid` (unreviewed) | A thread in a call on its own mount cannot stop, and stops before it runs any code again |
-| `TestSyncfsDuringAnotherCommitsItsOwnStores` also ends its hook if the second store waits in `fuse_wait_on_page_writeback` (unreviewed) | That store waited for the hook. Such a run does not force the order. |
+| That skip examines only the second page | A raise of the size had created another. It still runs on Linux 7.3. |
+| Before Linux 6.12, `TestOpenDoesNotWaitForBlockedRefresh` is the expected failure of T28, and two tests of direct reads open with `O_RDWR` | `O_RDONLY` reads through the page cache there. They are unchanged on later kernels. |
+| `TestCloseFailsAfterUnpublishedStoresUntilASyncSucceeds` stores after it has installed its hook | A late renewal can commit an earlier store. The checks are unchanged. |
+| `stopProcess` waits until each thread is stopped or uninterruptible, instead of calling `waitid` | A thread in a call on its own mount cannot stop, and stops before it runs any code again |
+| `TestSyncfsDuringAnotherCommitsItsOwnStores` also ends its hook if the second store waits in `fuse_wait_on_page_writeback` | That store waited for the hook. Such a run does not force the order. |
 
 ## Review of the changes from a410e5a1 to 5eff448f
 
@@ -511,7 +511,7 @@ Since that review, seeds with only `harmlessFaults` accept no `EIO` or expiry ag
 
 The final `fsck` of a seed now treats unreadable bytes as the expected failure [T454](../bugs/t454-moves-leave-chunk-unreadable.md), for 5 s and only for a chunk with a corrupt part. Seed 856 had failed. A second reviewer found that **weaker,** with no fix attempted and no deterministic test, and asked for the restriction to that chunk. It found `cutPower`, which follows seed 258, as strict, and the hooks of the `syncfs` tests sound.
 
-Both exemptions of the simulation have since been removed. These changes are unreviewed:
+Both exemptions of the simulation have since been removed.
 
 | Test | Change |
 |---|---|
@@ -521,4 +521,16 @@ Both exemptions of the simulation have since been removed. These changes are unr
 | `TestMountWithoutGuardExits` | It stops the mount before it kills the guard, so no guard replaces that. Its marker still passes either way: T26 showed in 0 of 15 runs on Linux 7.3. |
 | `TestAsynchronousReadIsNeverTorn` | It has 8 MiB under the race detector too, which took 88 s instead of 45 on a saturated machine. Its io_uring half is now `TestRingReadIsNeverTorn`, with its own timeout. |
 
-`TestTruncationSplitsAnExtentOnFullDisks` must now pass, with 200 files instead of one. The marker of T102 has moved to a test with half of the reserve. Unreviewed.
+`TestTruncationSplitsAnExtentOnFullDisks` must now pass, with 200 files instead of one. The marker of T102 has moved to a test with half of the reserve.
+
+## The review of c42a2827 to df8d7194
+
+A reviewer who wrote none of them read every change to an existing test in that range.
+
+| Change | Verdict |
+|---|---|
+| Both exemptions of the simulation, the torn-read tests, T102's splits, elections with slow syncs, the lists of scripts | Stricter. The simulation now exercises the release of a pin by the maintenance less. |
+| `TestCorruptBytesAreReportedOnlyIfAMajorityResponds`, `TestRingReadIntoMappingSurvivesAnExpiry`, and the other changes for Linux 6.1 and 6.12 | As strict |
+| `TestMountWithoutGuardExits` | Its set-up is restored. Its marker still accepts both results. |
+| `TestOpenDoesNotWaitForBlockedRefresh` | **Weaker before Linux 6.12,** where it is the expected failure T28 |
+| `TestSyncfsDuringAnotherCommitsItsOwnStores` | **Weaker on Linux 6.12** if the store waits for a writeback, because the order is then not forced. The former hook deadlocked there. |

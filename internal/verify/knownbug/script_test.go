@@ -31,6 +31,7 @@ var intermittentBugIDs = map[string]string{
 	// A call or a signal must fall into an interval that the script does not control.
 	"munmap_leaves_remote_mapping_stale":  "T57",
 	"closed_gate_kill_gives_eperm":        "T232",
+	"paused_majority_extends_timeout":     "T559",
 	"remote_truncation_interrupts_splice": "N36",
 	"exchanges_leave_name_interrupted":    "T524",
 	// The calls are random, and the bug has shown in one run.
