@@ -42,12 +42,29 @@ func newNodeOperationCommands() []*cobra.Command {
 		(&nodeOperationOptions{operate: (*lifecycle.Operator).Resume, timeout: defaultNodeOperationTimeout, result: "serving"}).
 			newCommand("resume NODE...", "End a drain, or cancel a decommission",
 				"The command returns when the node answers and has caught up."),
-		(&nodeOperationOptions{operate: (*lifecycle.Operator).Decommission, result: "decommissioned; it holds no replica and can be removed"}).
-			newCommand("decommission NODE...", "Move all replicas off nodes, which may be down",
-				"The cluster continues the work if the command is interrupted. Repeat the command\nto follow the progress, or cancel with 'nereid node resume'."),
+		newNodeDecommissionCommand(),
 		restart,
 		newNodeRecoverCommand(),
 	}
+}
+
+func newNodeDecommissionCommand() *cobra.Command {
+	var acceptsDataLoss bool
+	options := &nodeOperationOptions{result: "decommissioned; it holds no replica and can be removed"}
+	options.operate = func(operator *lifecycle.Operator, ctx context.Context, node *wire.NodeRecord) error {
+		if acceptsDataLoss {
+			return operator.Decommission(ctx, node)
+		}
+		err := operator.DecommissionWithoutLoss(ctx, node)
+		if errors.Is(err, lifecycle.ErrPartsRetained) {
+			return fmt.Errorf("%w; if the node or those chunks are lost for good, add --accept-data-loss", err)
+		}
+		return err
+	}
+	command := options.newCommand("decommission NODE...", "Move all replicas off nodes, which may be down",
+		"The cluster continues the work if the command is interrupted. Repeat the command\nto follow the progress, or cancel with 'nereid node resume'.")
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "succeed even if a node may have the last intact copy or fragment of a chunk")
+	return command
 }
 
 func (o *nodeOperationOptions) newCommand(use, summary, details string) *cobra.Command {

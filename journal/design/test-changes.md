@@ -534,3 +534,7 @@ A reviewer who wrote none of them read every change to an existing test in that 
 | `TestMountWithoutGuardExits` | Its set-up is restored. Its marker still accepts both results. |
 | `TestOpenDoesNotWaitForBlockedRefresh` | **Weaker before Linux 6.12,** where it is the expected failure T28 |
 | `TestSyncfsDuringAnotherCommitsItsOwnStores` | **Weaker on Linux 6.12** if the store waits for a writeback, because the order is then not forced. The former hook deadlocked there. |
+
+## After that review
+
+`TestDecommissionWaitsForThePartsThatAFormerMemberRetains` has lost the marker of T502, and also runs with fragments. It calls `DecommissionWithoutLoss`, as the command now does, and expects its error instead of a deadline of 30 s. Unreviewed.

@@ -11,6 +11,11 @@
 // which members of the ranges that it leads have caught up. A node that does not
 // answer counts as down.
 //
+// # Retained parts
+//
+// A node without replicas can retain the last intact part of a chunk. The command
+// therefore ends a decommission with a wait for those parts (retention.go).
+//
 // # Concurrent drains
 //
 // A drain sets the mode at the subject itself, and then reads the mode of each

@@ -30,6 +30,8 @@ var (
 
 	methodGetAbsenceReport = rpc.Method{ID: 71, Name: "get absence report", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 	methodGetSizeReport    = rpc.Method{ID: 69, Name: "get size report", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+
+	methodGetRetentionReport = rpc.Method{ID: 90, Name: "get retention report", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
 )
 
 // ServiceConfig holds the dependencies of RegisterHandlers.
@@ -40,6 +42,8 @@ type ServiceConfig struct {
 	// ReplicaSizes yields the descriptor and the bytes of each replica on this node.
 	ReplicaSizes iter.Seq2[*wire.RangeDescriptor, int64]
 	GetUsedBytes func() (engineBytes, payloadBytes uint64)
+	// MeasureHeldBytes is the method of payload.Store.
+	MeasureHeldBytes func(maxPartCount int) (uint64, error)
 	// HasBacklog reports whether the node has yet to backfill bytes of the range.
 	HasBacklog    func(*wire.RangeDescriptor) bool
 	ListSnapshots func(context.Context) ([]*wire.NamedSnapshot, error)
@@ -63,6 +67,7 @@ func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
 	rpc.Handle(server, methodGetReport, s.handleGetReport)
 	rpc.Handle(server, methodGetAbsenceReport, s.handleGetAbsenceReport)
 	rpc.Handle(server, methodGetSizeReport, s.handleGetSizeReport)
+	rpc.Handle(server, methodGetRetentionReport, s.handleGetRetentionReport)
 	rpc.Handle(server, methodRestart, s.handleRestart)
 }
 

@@ -182,7 +182,7 @@ var nodeChecks = []nodeCheck{
 	},
 	{
 		"node_decommissioned", SeverityWarning, "decommissioned and empty",
-		"Stop the node process. It then leaves this list.",
+		"Stop the node process once 'nereid node decommission ADDRESS' has succeeded. It then leaves this list.",
 		func(m NodeStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount == 0 },
 	},
 }

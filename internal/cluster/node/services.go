@@ -200,16 +200,17 @@ func (i *instance) startClusterServices(membership *wire.ClusterMembership) erro
 	}
 	m.placementMetrics = placement.RegisterHandlers(i.server, i.client, m.store, m.gossip)
 	lifecycle.RegisterHandlers(i.server, lifecycle.ServiceConfig{
-		NodeID:         i.self.NodeId,
-		Gossip:         m.gossip,
-		Host:           m.store.GetHost(),
-		Client:         i.client,
-		Logger:         config.Logger,
-		ReplicaSizes:   m.visitReplicaSizes,
-		GetUsedBytes:   i.payloads.GetUsedBytes,
-		HasBacklog:     m.store.GetPayloadServer().HasBacklog,
-		RequestRestart: config.OnRestartRequest,
-		ListSnapshots:  namedsnapshot.NewCatalog(m.router).List,
+		NodeID:           i.self.NodeId,
+		Gossip:           m.gossip,
+		Host:             m.store.GetHost(),
+		Client:           i.client,
+		Logger:           config.Logger,
+		ReplicaSizes:     m.visitReplicaSizes,
+		GetUsedBytes:     i.payloads.GetUsedBytes,
+		MeasureHeldBytes: i.payloads.MeasureHeldBytes,
+		HasBacklog:       m.store.GetPayloadServer().HasBacklog,
+		RequestRestart:   config.OnRestartRequest,
+		ListSnapshots:    namedsnapshot.NewCatalog(m.router).List,
 	})
 	recovery.RegisterHandlers(i.server, recovery.ServiceConfig{
 		NodeID: i.self.NodeId,

@@ -1,21 +1,18 @@
 package payloadserver_test
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/kv/chunkclient"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // moveWithoutParts corrupts as many parts as the range tolerates, and then replaces
@@ -63,33 +60,101 @@ func TestReadUsesThePartsOfAFormerMember(t *testing.T) {
 	})
 }
 
+// removeFormerMember is moveWithoutParts for all ranges of node 1, which stays down. It returns an operator and the record of that node.
+func (f *fixture) removeFormerMember() (*lifecycle.Operator, *wire.NodeRecord) {
+	subject, replicas, group := &wire.NodeRecord{NodeId: f.GetNode(1).GetID()}, f.GetStore(1).GetHost().ListReplicas(), f.group
+	f.moveWithoutParts()
+	for _, replica := range replicas {
+		if descriptor := replica.GetDescriptor(); !descriptor.ContainsGroup(group) {
+			f.group = descriptor.FirstGroup
+			f.TransferLeadership(f.group, 0)
+			require.NoError(f.t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, subject.NodeId, f.CountNodes()-1))
+		}
+	}
+	f.group = group
+	return f.newOperator(), subject
+}
+
+func (f *fixture) newOperator() *lifecycle.Operator {
+	operator, err := lifecycle.NewOperator(f.t.Context(), f.Admin, f.ListAddresses(), func(*wire.NodeRecord, string) {})
+	require.NoError(f.t, err)
+	return operator
+}
+
 func TestDecommissionWaitsForThePartsThatAFormerMemberRetains(t *testing.T) {
-	var failure error
-	runFixture(t, nil, func(t *testing.T, f *fixture) {
-		sourceNodeID, replicas := f.GetNode(1).GetID(), f.GetStore(1).GetHost().ListReplicas()
-		f.moveWithoutParts()
-		for _, replica := range replicas {
-			if descriptor := replica.GetDescriptor(); !descriptor.ContainsGroup(replicatedGroup) {
-				f.group = descriptor.FirstGroup
-				f.TransferLeadership(f.group, 0)
-				require.NoError(t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, sourceNodeID, f.CountNodes()-1))
-			}
-		}
+	runInBothSpaces(t, func(t *testing.T, f *fixture) {
+		operator, subject := f.removeFormerMember()
 		f.restartWithoutOffers(1)
-		operator, err := lifecycle.NewOperator(t.Context(), f.Admin, f.ListAddresses(), func(*wire.NodeRecord, string) {})
-		require.NoError(t, err)
-		subject, err := operator.FindNode(f.GetNodeName(1))
-		require.NoError(t, err)
 		f.WaitUntil("the node has no replica", func() bool { return len(f.GetStore(1).GetHost().ListReplicas()) == 0 })
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		if err = operator.Decommission(ctx, subject); err == nil {
-			failure = errors.New("the decommission has ended, although the node has the only intact copies")
-		} else {
-			require.ErrorIs(t, err, context.DeadlineExceeded)
-		}
+		err := operator.DecommissionWithoutLoss(t.Context(), subject)
+		require.ErrorIs(t, err, lifecycle.ErrPartsRetained)
+		require.ErrorContains(t, err, "waiting for other nodes to store")
 		require.Zero(t, f.countStoredParts(f.CountNodes()-1))
 		require.Equal(t, len(f.payloads), f.countStoredParts(1))
+
+		f.Network.SetMessageFaults(memnet.MessageFaults{})
+		require.NoError(t, operator.DecommissionWithoutLoss(t.Context(), subject))
+		f.StopNode(1)
+		f.requireContent()
 	})
-	knownbug.ExpectFailure(t, "T502", func() error { return failure })
+}
+
+func TestDecommissionDoesNotWaitForCorruptParts(t *testing.T) {
+	runInBothSpaces(t, func(t *testing.T, f *fixture) {
+		operator, subject := f.removeFormerMember()
+		f.corruptParts(1)
+		f.RestartNode(1)
+		f.WaitUntil("the node has no replica", func() bool { return len(f.GetStore(1).GetHost().ListReplicas()) == 0 })
+		require.NoError(t, operator.DecommissionWithoutLoss(t.Context(), subject))
+		require.Zero(t, f.countStoredParts(f.CountNodes()-1))
+	})
+}
+
+func TestDecommissionReturnsTheIntactFragmentsOfLostChunks(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		operator, subject := f.removeFormerMember()
+		f.corruptParts(3)
+		f.RestartNode(1)
+		f.WaitUntil("the node has no replica", func() bool { return len(f.GetStore(1).GetHost().ListReplicas()) == 0 })
+		require.NoError(t, operator.DecommissionWithoutLoss(t.Context(), subject))
+		require.Equal(t, len(f.payloads), f.countStoredParts(f.CountNodes()-1))
+	})
+}
+
+func TestDecommissionOfAStoppedNodeFailsWhileChunksAreUnreadable(t *testing.T) {
+	runInBothSpaces(t, func(t *testing.T, f *fixture) {
+		operator, subject := f.removeFormerMember()
+		err := operator.DecommissionWithoutLoss(t.Context(), subject)
+		require.ErrorIs(t, err, lifecycle.ErrPartsRetained)
+		require.ErrorContains(t, err, "6 of them unreadable")
+		f.WaitUntil("the decommission is canceled", func() bool {
+			_, err := f.newOperator().FindNode(f.GetNodeName(1))
+			return err == nil
+		})
+		require.NoError(t, operator.Decommission(t.Context(), subject))
+
+		f.RestartNode(1)
+		f.waitForParts(f.CountNodes()-1, len(f.payloads))
+		f.WaitUntil("no chunk is degraded", func() bool {
+			observation, err := monitor.Observe(t.Context(), f.Admin, f.ListAddresses())
+			return err == nil && observation.Chunks.DegradedCount == 0
+		})
+		f.StopNode(1)
+		require.NoError(t, operator.DecommissionWithoutLoss(t.Context(), subject))
+	})
+}
+
+func TestDecommissionWaitsForARetiredStore(t *testing.T) {
+	runFixture(t, nil, func(t *testing.T, f *fixture) {
+		index := f.AddNode()
+		subject, store := &wire.NodeRecord{NodeId: f.GetNode(index).GetID()}, f.getServer(index).GetStore()
+		store.SetRetiredBytes(1 << 30)
+		f.WaitUntil("node 0 knows the new node", func() bool {
+			_, isKnown := f.GetNode(0).GetGossipCache().FindNode(subject.NodeId)
+			return isKnown
+		})
+		require.ErrorIs(t, f.newOperator().DecommissionWithoutLoss(t.Context(), subject), lifecycle.ErrPartsRetained)
+		store.SetRetiredBytes(0)
+		require.NoError(t, f.newOperator().DecommissionWithoutLoss(t.Context(), subject))
+	})
 }

@@ -233,6 +233,7 @@ type PeerReport struct {
 	// is_voting is false while the node's replicas wait for its peers to confirm its disk.
 	IsVoting bool `protobuf:"varint,8,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	// Only a size report has these two parts of the node's used bytes.
+	// In a retention report, payload_bytes is a lower bound on the intact copies and fragments that the node holds.
 	EngineBytes   uint64 `protobuf:"varint,9,opt,name=engine_bytes,json=engineBytes,proto3" json:"engine_bytes,omitempty"`
 	PayloadBytes  uint64 `protobuf:"varint,10,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -71,6 +71,24 @@ func (s *Store) ScanRetentions(visit func(Retention) error) (err error) {
 	return errors.Join(err, scanErr)
 }
 
+// MeasureHeldBytes returns the length of the first maxPartCount payloads that have a holder, are stored, and are not known to be corrupt,
+// plus the argument of SetRetiredBytes.
+func (s *Store) MeasureHeldBytes(maxPartCount int) (heldBytes uint64, err error) {
+	var lastID wire.PayloadID
+	scanErr := scanRecords(s.engine, engine.GetPrefixSpan(encodeNumericKey(kindHolder)), func(key, _ []byte) bool {
+		id := wire.PayloadID(key[kindPrefixLength:])
+		if id == lastID {
+			return true
+		}
+		location, readErr := readLocation(s.engine, id)
+		if lastID, err = id, readErr; location != nil && !location.IsCorrupt {
+			heldBytes, maxPartCount = heldBytes+uint64(location.GetReference().GetLength()), maxPartCount-1
+		}
+		return err == nil && maxPartCount > 0
+	})
+	return heldBytes + uint64(s.retiredBytes.Load()), errors.Join(err, scanErr)
+}
+
 // ScanAllHolders reads the whole index, until visit returns an error. holder is valid only during the call.
 func (s *Store) ScanAllHolders(visit func(holder []byte, id wire.PayloadID) error) (err error) {
 	scanErr := scanRecords(s.engine, engine.GetPrefixSpan(encodeNumericKey(kindHolder)), func(key, _ []byte) bool {
