@@ -49,7 +49,10 @@ func TestRenameOfDirectoryWithBindMountHasOneWinner(t *testing.T) {
 			delayer.delay.Store(new(func() {
 				assert.NoError(t, unix.Rename(mounts[1]+"/old", mounts[1]+"/new"))
 				if form.hasOtherLookup {
-					go func() { results <- unix.Fstatat(root, "new", new(unix.Stat_t), 0) }()
+					// Only a revalidation that the mount cannot recognize rebinds the directory.
+					delayer.hidesCallers.Store(true)
+					defer delayer.hidesCallers.Store(false)
+					go runAsUser(t, hiddenUserID, nil, func() { results <- unix.Fstatat(root, "new", new(unix.Stat_t), 0) })
 					assert.Eventually(t, func() bool { return isFunctionRunning("runMove") }, conditionTimeout, time.Millisecond, "the directory has its new binding")
 				}
 			}))

@@ -89,6 +89,7 @@ func (r *Resolver) Rename(ctx context.Context, caller Caller, source, target Loc
 		if err := r.prepareMove(ctx, newName, displaced); err != nil {
 			return err
 		}
+		r.submounts.prepareExchange(moved, displaced)
 	}
 	var result fs.RenameResult
 	if moved != nil {

@@ -12,9 +12,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -51,6 +53,7 @@ func (n *Node) beginMove(threadID uint32, source Location, isExchange bool) (end
 	}
 	return func(movedInode uint64) {
 		move.movedInode = movedInode
+		n.lastMoveEndTime.Store(new(time.Now()))
 		n.move.Store(nil)
 		close(move.ended)
 	}
@@ -65,6 +68,17 @@ func (n *Node) findMove(name nodeName) *localMove {
 		return move
 	}
 	return nil
+}
+
+// mayHaveMovedSince reports whether the table or the kernel may have applied a RENAME of n or of an ancestor after startTime.
+func (t *Table) mayHaveMovedSince(n *Node, startTime time.Time) bool {
+	return slices.ContainsFunc(t.listAncestry(n), func(ancestor *Node) bool {
+		if ancestor.move.Load() != nil {
+			return true
+		}
+		endTime := ancestor.lastMoveEndTime.Load()
+		return endTime != nil && startTime.Sub(*endTime) < renameTimeout
+	})
 }
 
 // serveDuringMove serves a LOOKUP that overlaps move, unless its reply may be found, which it has read from the store. Both may be nil.

@@ -53,7 +53,7 @@ func (r *Resolver) InterceptLookups(hook func(name string)) { r.afterLookupRead.
 
 func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *Node, name nodeName) (Entry, error) {
 	bound, last := r.Nodes.findLastBinding(name)
-	move := bound.findMove(name)
+	previous, move := getBindingVersion(bound), bound.findMove(name)
 	attributes, err := r.lookUpName(ctx, threadID, parent, name.name, bound)
 	if hook := r.afterLookupRead.Load(); hook != nil {
 		(*hook)(name.name)
@@ -70,10 +70,13 @@ func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *N
 		return entry, err
 	}
 	var kept *Node
+	var isMoveDeferred bool
 	if isDefinite(err) {
 		var keepError error
-		kept, keepError = r.submounts.keepSubmounts(ctx, threadID, parent, name, bound, attributes)
-		err = cmp.Or(keepError, err)
+		kept, keepError = r.submounts.keepSubmounts(ctx, threadID, parent, name, previous, attributes)
+		if isMoveDeferred = errors.Is(keepError, errMoveDeferred); !isMoveDeferred {
+			err = cmp.Or(keepError, err)
+		}
 	}
 	if isDefinite(err) && !isNodeOf(bound, attributes) {
 		err = cmp.Or(r.submounts.keepFileMounts(ctx, name, last, attributes), err)
@@ -85,6 +88,9 @@ func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *N
 	if isLate && move == nil && !isNodeOf(last, attributes) {
 		err = ErrKeepEntry
 	}
+	if errors.Is(err, errRebound) {
+		return Entry{}, err
+	}
 	if err != nil {
 		r.lastLookups.record(threadID, name, nil, r.Nodes.grantCount.Load())
 		r.pathWalks.recordLookup(threadID, parent, nil, nil)
@@ -95,11 +101,15 @@ func (r *Resolver) attemptLookup(ctx context.Context, threadID uint32, parent *N
 		r.prefetchChangedNames(ctx, threadID, bound, name.name)
 	}
 	var found *Node
-	if kept != nil && attributes.IsDirectory() {
+	switch {
+	case isMoveDeferred:
+		r.Nodes.addReference(kept)
+		found = kept
+	case kept != nil && attributes.IsDirectory():
 		// Another lookup may have moved it on. A new node would detach its mounts.
 		found = r.Nodes.lookUpBound(name, kept)
-	} else {
-		found = r.chooseNode(threadID, parent, name, bound, attributes)
+	default:
+		found = r.chooseNode(threadID, parent, name, previous, attributes)
 	}
 	if found == nil {
 		return Entry{}, errRebound
@@ -118,19 +128,19 @@ func isNodeOf(n *Node, attributes *fs.Attributes) bool {
 }
 
 // chooseNode is Table.lookUp, with a separate node if threadID is an appender.
-func (r *Resolver) chooseNode(threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) *Node {
+func (r *Resolver) chooseNode(threadID uint32, parent *Node, name nodeName, previous bindingVersion, attributes *fs.Attributes) *Node {
 	// An unbound name gets a new node regardless, so a scan inspects nobody. Among
 	// appenders a name is often unbound, because the kernel forgets replaced nodes.
-	mayHaveAppender := attributes.IsRegular() && (bound != nil || parent.hasAppenders.Load())
+	mayHaveAppender := attributes.IsRegular() && (previous.node != nil || parent.hasAppenders.Load())
 	if mayHaveAppender && r.isOpeningForAppend(threadID) {
 		parent.hasAppenders.Store(true)
-		found := r.Nodes.lookUp(name, bound, attributes.Inode, true, threadID)
+		found := r.Nodes.lookUp(name, previous, attributes.Inode, true, threadID)
 		if found == nil || !r.submounts.replacesMountPoint(name, found) {
 			return found
 		}
 		r.Nodes.Forget(found.ID, 1)
 	}
-	return r.Nodes.lookUp(name, bound, attributes.Inode, attributes.IsRegular(), 0)
+	return r.Nodes.lookUp(name, previous, attributes.Inode, attributes.IsRegular(), 0)
 }
 
 func (r *Resolver) isOpeningForAppend(threadID uint32) bool {

@@ -57,6 +57,8 @@ type Node struct {
 	inspections    inspectionBudget
 	// move is set while this mount is moving the node, so that name may lag behind the store.
 	move atomic.Pointer[localMove]
+	// lastMoveEndTime is nil before the first move. It gets a new pointer before move is cleared.
+	lastMoveEndTime atomic.Pointer[time.Time]
 	// childMove is the last move of a directory out of this one, until the kernel has applied it.
 	childMove atomic.Pointer[localMove]
 	// isInPlaceholder is cleared only by startMove. See placeholder.go.
@@ -174,18 +176,39 @@ func (t *Table) findBinding(name nodeName) *Node {
 	return t.bindings[name]
 }
 
+// bindingVersion is the binding of a name before a lookup reads the store. Two exchanges restore node, but not lastMoveEndTime.
+type bindingVersion struct {
+	node            *Node
+	lastMoveEndTime *time.Time
+}
+
+// getBindingVersion accepts nil as bound.
+func getBindingVersion(bound *Node) bindingVersion {
+	if bound == nil {
+		return bindingVersion{}
+	}
+	return bindingVersion{bound, bound.lastMoveEndTime.Load()}
+}
+
+// mayReplaceLocked reports whether the result of a lookup that has begun at previous may replace the binding of name.
+// It is false if that result may be outdated, or if a rename is about to bind the name.
+func (t *Table) mayReplaceLocked(name nodeName, previous bindingVersion) bool {
+	bound := t.bindings[name]
+	return bound == nil || bound.move.Load() == nil && getBindingVersion(bound) == previous
+}
+
 // lookUp adds a kernel reference to the node of inode under name, and creates the node if needed.
 //
 // appenderThreadID is not 0 if that thread is opening the name with O_WRONLY and O_APPEND.
 // The kernel serializes the appends to one of its inodes, so such a thread gets a node of its own
 // if the bound one has another appender. The name stays bound, so that all its mappings share their pages.
 //
-// previous was bound to name before the store gave inode. The result is nil if inode may be outdated, or if a rename is about to bind the name.
-func (t *Table) lookUp(name nodeName, previous *Node, inode uint64, isRegular bool, appenderThreadID uint32) *Node {
+// The result is nil if mayReplaceLocked refuses a new node.
+func (t *Table) lookUp(name nodeName, previous bindingVersion, inode uint64, isRegular bool, appenderThreadID uint32) *Node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	bound := t.bindings[name]
-	if bound != nil && bound.Inode != inode && (bound != previous || bound.move.Load() != nil) {
+	if bound != nil && bound.Inode != inode && !t.mayReplaceLocked(name, previous) {
 		return nil
 	}
 	found := bound
@@ -432,6 +455,21 @@ func (t *Table) getPath(n *Node) string {
 func (t *Table) rebind(n *Node, name nodeName, recordFormerName func(nodeName)) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.rebindLocked(n, name, recordFormerName)
+}
+
+// rebindAfterLookup is rebind for a lookup that has begun at previous and has found n. It returns errRebound
+// if a rename is moving n, or if mayReplaceLocked refuses: the kernel would keep an entry that the table has lost.
+func (t *Table) rebindAfterLookup(n *Node, name nodeName, previous bindingVersion, recordFormerName func(nodeName)) (hasName bool, _ error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.bindings[name] != n && (n.move.Load() != nil || !t.mayReplaceLocked(name, previous)) {
+		return false, errRebound
+	}
+	return t.rebindLocked(n, name, recordFormerName), nil
+}
+
+func (t *Table) rebindLocked(n *Node, name nodeName, recordFormerName func(nodeName)) bool {
 	if n.lookupCount == 0 || t.bindings[name] == n || slices.Contains(t.listAncestryLocked(name.parentID), n) {
 		return t.bindings[name] == n
 	}

@@ -110,7 +110,7 @@ func TestNodeTableIsEmptyAfterForget(t *testing.T) {
 
 // lookUpCurrent is lookUp for a lookup that has overlapped no change of name.
 func (t *Table) lookUpCurrent(name nodeName, inode uint64, isRegular bool, appenderThreadID uint32) *Node {
-	return t.lookUp(name, t.findBinding(name), inode, isRegular, appenderThreadID)
+	return t.lookUp(name, getBindingVersion(t.findBinding(name)), inode, isRegular, appenderThreadID)
 }
 
 func TestOutdatedLookupKeepsTheNodeOfItsName(t *testing.T) {
@@ -118,11 +118,35 @@ func TestOutdatedLookupKeepsTheNodeOfItsName(t *testing.T) {
 	previous := table.lookUpCurrent(firstName, 10, true, 0)
 	current := table.lookUpCurrent(secondName, 11, true, 0)
 	table.rename(secondName, firstName, false)
-	require.Nil(t, table.lookUp(firstName, previous, 10, true, 0))
+	require.Nil(t, table.lookUp(firstName, getBindingVersion(previous), 10, true, 0))
 	require.Same(t, current, table.lookUpCurrent(firstName, 11, true, 0))
 
 	endMove := current.beginMove(0, Location{table.FindNode(firstName.parentID), firstName.name}, true)
 	require.Nil(t, table.lookUpCurrent(firstName, 12, true, 0), "an exchange has committed, and has yet to bind its names")
 	endMove(0)
 	require.Equal(t, uint64(12), table.lookUpCurrent(firstName, 12, true, 0).Inode)
+}
+
+// T524
+func TestLookupThatOverlapsExchangesChangesNoBinding(t *testing.T) {
+	table, thirdName := newTestTable(), nodeName{fuse.FUSE_ROOT_ID, "third"}
+	root := table.FindNode(fuse.FUSE_ROOT_ID)
+	first, second := table.lookUpCurrent(firstName, 10, false, 0), table.lookUpCurrent(secondName, 11, false, 0)
+	previous := getBindingVersion(first)
+	for range 2 {
+		endFirstMove := first.beginMove(0, Location{root, first.name.name}, true)
+		endSecondMove := second.beginMove(0, Location{root, second.name.name}, true)
+		_, err := table.rebindAfterLookup(first, thirdName, bindingVersion{}, func(nodeName) {})
+		require.ErrorIs(t, err, errRebound, "the exchange is about to bind the node")
+		table.rename(firstName, secondName, true)
+		endFirstMove(first.Inode)
+		endSecondMove(second.Inode)
+
+		_, err = table.rebindAfterLookup(table.findBinding(secondName), firstName, previous, func(nodeName) {})
+		require.ErrorIs(t, err, errRebound)
+		require.Nil(t, table.lookUp(firstName, previous, 12, false, 0))
+	}
+	hasName, err := table.rebindAfterLookup(second, firstName, getBindingVersion(first), func(nodeName) {})
+	require.NoError(t, err)
+	require.True(t, hasName)
 }

@@ -26,6 +26,10 @@ import (
 // submountScanFactor is the time from one search for mounts to the next, in multiples of its duration.
 const submountScanFactor = 4
 
+// errMoveDeferred accompanies a node that answers a revalidation without a new binding. The kernel then drops
+// the entry that it has revalidated, and repeats the LOOKUP under the lock of the parent, which excludes renames.
+var errMoveDeferred = errors.New("the directory must not be rebound by a revalidation")
+
 // submountKeeper follows the mounts on the directories of this filesystem, in every mount namespace that /proc shows.
 type submountKeeper struct {
 	environment
@@ -101,9 +105,13 @@ func (k *submountKeeper) findDepartedDirectory(name nodeName, bound *Node) (depa
 	if departed == nil || !departed.IsDirectory() || departed.move.Load() != nil || k.findSubmountDirectory(departed.Inode) != departed {
 		return nil, false
 	}
+	startTime := time.Now()
 	entries := k.listSubmountEntries()
 	// No search removes a directory during a move, which may have taken its last mount and need its name.
 	if k.Nodes.findBinding(name) == departed && !slices.Contains(slices.Collect(maps.Values(entries)), departed) && !k.isBelowPlaceholder(departed) {
+		if k.Nodes.mayHaveMovedSince(departed, startTime) {
+			return departed, true
+		}
 		return nil, false
 	}
 	return departed, entries[name] == departed
@@ -115,6 +123,15 @@ func (k *submountKeeper) findSubmountDirectory(inode uint64) *Node {
 	defer k.mutex.Unlock()
 	k.updateSubmountsLocked(true)
 	return k.directories[inode]
+}
+
+// prepareExchange precedes a local exchange of two nodes, which may be nil. A search that overlaps it attributes the mounts of each to the other.
+func (k *submountKeeper) prepareExchange(nodes ...*Node) {
+	for _, n := range nodes {
+		if n != nil && n.IsDirectory() {
+			k.hasKnownSubmount(n)
+		}
+	}
 }
 
 // replacesMountPoint reports whether the separate node of an appender would detach a mount on name.
@@ -141,9 +158,11 @@ func (k *submountKeeper) updateSubmountsLocked(mayDetach bool) {
 	}
 	endedMoveCount := k.endedMoveCount.Load()
 	entries := k.listSubmountEntries()
-	// During a move, the mount tables and the bindings can disagree. No binding leads into a placeholder.
+	// During a move or a local rename, the mount tables and the bindings can disagree. No binding leads into a placeholder.
 	if k.startedMoveCount.Load() == endedMoveCount {
-		maps.DeleteFunc(k.directories, func(_ uint64, directory *Node) bool { return !k.isBelowPlaceholder(directory) })
+		maps.DeleteFunc(k.directories, func(_ uint64, directory *Node) bool {
+			return !k.isBelowPlaceholder(directory) && !k.Nodes.mayHaveMovedSince(directory, startTime)
+		})
 		maps.DeleteFunc(k.files, func(file *Node, _ struct{}) bool { return !k.isBelowPlaceholder(file) })
 	}
 	for _, entry := range entries {
@@ -167,11 +186,11 @@ func (k *submountKeeper) isBelowPlaceholder(n *Node) bool {
 	return slices.ContainsFunc(k.Nodes.listAncestry(n), func(ancestor *Node) bool { return ancestor.isInPlaceholder.Load() })
 }
 
-// keepSubmounts precedes the reply to a LOOKUP of name, which had the node bound, and has found attributes or, if attributes are nil, no entry.
+// keepSubmounts precedes the reply to a LOOKUP of name, which has begun at previous, and has found attributes or, if attributes are nil, no entry.
 // It returns the node that the reply must have, or nil.
-func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) (*Node, error) {
-	kept, err := k.followRemoteMove(ctx, threadID, parent, name, bound, attributes)
-	if k.mayAliasRenameSource(threadID, name, kept) {
+func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, parent *Node, name nodeName, previous bindingVersion, attributes *fs.Attributes) (*Node, error) {
+	kept, err := k.followRemoteMove(ctx, threadID, parent, name, previous, attributes)
+	if err == nil && k.mayAliasRenameSource(threadID, name, kept) {
 		k.retryingThreads.Store(threadID, func() bool { return true })
 		return nil, unix.ESTALE
 	}
@@ -179,7 +198,8 @@ func (k *submountKeeper) keepSubmounts(ctx context.Context, threadID uint32, par
 }
 
 // followRemoteMove is keepSubmounts for a caller that makes no rename.
-func (k *submountKeeper) followRemoteMove(ctx context.Context, threadID uint32, parent *Node, name nodeName, bound *Node, attributes *fs.Attributes) (kept *Node, _ error) {
+func (k *submountKeeper) followRemoteMove(ctx context.Context, threadID uint32, parent *Node, name nodeName, previous bindingVersion, attributes *fs.Attributes) (kept *Node, _ error) {
+	bound := previous.node
 	if isNodeOf(bound, attributes) {
 		return bound, nil
 	}
@@ -191,17 +211,25 @@ func (k *submountKeeper) followRemoteMove(ctx context.Context, threadID uint32, 
 	}
 	// A directory without a node has no mount. Its lookup holds the lock of the parent, and must not wait for a scan.
 	if attributes != nil && attributes.IsDirectory() && k.Nodes.HasNode(attributes.Inode) {
-		if moved := k.findSubmountDirectory(attributes.Inode); moved != nil && moved.move.Load() == nil {
+		if moved := k.findSubmountDirectory(attributes.Inode); moved != nil {
 			if k.prepareMove(ctx, k.Nodes.getName(moved), moved) != nil {
 				return nil, ErrKeepEntry
 			}
+			// The kernel can keep the entry of bound: a rename may hold it, or may have put it in place of the revalidated one.
+			if bound != nil && k.Inspector.IsRevalidating(threadID) {
+				return moved, errMoveDeferred
+			}
 			isOwnThread := k.IsOwnThread(threadID)
-			if k.Nodes.rebind(moved, name, func(formerName nodeName) {
+			hasName, err := k.Nodes.rebindAfterLookup(moved, name, previous, func(formerName nodeName) {
 				moved.hasMovedRemotely.Store(true)
 				if k.formerNames.Store(formerName, moved); !isOwnThread {
 					k.callerMoveCount.Add(1)
 				}
-			}) {
+			})
+			if err != nil {
+				return nil, err
+			}
+			if hasName {
 				kept = moved
 			}
 			if !isOwnThread {

@@ -18,7 +18,7 @@ func TestFirstLookupOfADirectoryWaitsForNoScan(t *testing.T) {
 	result := make(chan error, 1)
 	go func() {
 		attributes := &fs.Attributes{Inode: fs.RootInode + 1, Mode: unix.S_IFDIR}
-		_, err := r.submounts.keepSubmounts(t.Context(), 0, r.Nodes.FindNode(fuse.FUSE_ROOT_ID), firstName, nil, attributes)
+		_, err := r.submounts.keepSubmounts(t.Context(), 0, r.Nodes.FindNode(fuse.FUSE_ROOT_ID), firstName, bindingVersion{}, attributes)
 		result <- err
 	}()
 	select {
