@@ -33,7 +33,6 @@ var intermittentBugIDs = map[string]string{
 	"closed_gate_kill_gives_eperm":        "T232",
 	"paused_majority_extends_timeout":     "T559",
 	"remote_truncation_interrupts_splice": "N36",
-	"exchanges_leave_name_interrupted":    "T524",
 	// The calls are random, and the bug has shown in one run.
 	"conversion_charges_other_project": "U36",
 	// The load saturates a process only if the machine is slow or busy enough.
@@ -49,6 +48,7 @@ var fixedBugIDs = map[string]string{
 	"open_files_stall_mount":                          "U6",
 	"closed_file_refuses_flock":                       "U50",
 	"clone_credential_writes_original":                "T242",
+	"exchanges_leave_name_interrupted":                "T524",
 	"retire_ca_cuts_off_running_mount":                "U32",
 	"deleted_small_files_keep_space":                  "U30",
 	"snapshot_retains_earlier_deletions":              "U30",
