@@ -151,6 +151,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [write-stalls](design/write-stalls.md) | Stalls of over 2 s in the soak |  |
 | [writer-leases](design/writer-leases.md) | Leases for a writer |  |
 | [progress](design/progress.md) | What a waiting call counts as progress |  |
+| [promise-verdicts](design/promise-verdicts.md) | Each promise against recorded calls |  |
 
 ## Bugs
 
@@ -483,6 +484,15 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t462-wait-misses-snapshots](bugs/t462-wait-misses-snapshots.md) | T462: `wait` never saw a `nereid:` path in a snapshot |  |
 | [t463-repair-keeps-stale-name](bugs/t463-repair-keeps-stale-name.md) | T463: `fsck --repair` could keep the former name of a directory |  |
 | [t464-worker-enables-acls](bugs/t464-worker-enables-acls.md) | T464: a worker's credential could run `acl enable` |  |
+| [t550-stale-name-after-local-rename](bugs/t550-stale-name-after-local-rename.md) | T550: a lookup returned a directory that another mount had replaced |  |
+| [t551-copy-follows-destination-link](bugs/t551-copy-follows-destination-link.md) | T551: `cp -r` wrote through a symbolic link in its destination |  |
+| [t552-default-acl-blocks-copy](bugs/t552-default-acl-blocks-copy.md) | T552: `cp -r` created no directory below a default ACL with `u::rw-` |  |
+| [t553-shards-omit-linked-files](bugs/t553-shards-omit-linked-files.md) | T553: shards that named a snapshot differently omitted hard-linked files |  |
+| [t554-update-from-clone-fails](bugs/t554-update-from-clone-fails.md) | T554: `cp -r --update` from a clone into its original failed for hard links |  |
+| [t555-small-copy-deviations](bugs/t555-small-copy-deviations.md) | T555 to T557: three deviations of `cp -r` that lose no bytes |  |
+| [t558-copy-fails-on-own-flush](bugs/t558-copy-fails-on-own-flush.md) | T558: `cp -r` fails for a file with unsynced mapped stores |  |
+| [t559-paused-majority-extends-timeout](bugs/t559-paused-majority-extends-timeout.md) | T559: calls wait for minutes while a majority answers only intermittently |  |
+| [t570-mount-memory-grows](bugs/t570-mount-memory-grows.md) | T570: a mount's memory grows during the soak |  |
 | [u37-reservation-queue](bugs/u37-reservation-queue.md) | U37: a reservation queue that advances times out |  |
 | [u38-listings-exhaust-holds](bugs/u38-listings-exhaust-holds.md) | U38: open listings exhaust the holds of a range |  |
 | [u39-transactions-exhaust-memory](bugs/u39-transactions-exhaust-memory.md) | U39: open transactions take the memory of a mount without a limit |  |

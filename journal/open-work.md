@@ -6,43 +6,66 @@ Each open bug, and what is left to try. [Known issues](../docs/known-issues.md) 
 
 | Kind | ID | Left to try |
 |---|---|---|
-| Loss | N16 | Retain the pinned pages in a pipe during the drop, and deliver `O_DIRECT` reads of snapshots. Guessing the destination from ring entries corrupted a mapping, and was reverted. |
-| Loss | U51 | The observer is another `O_RDWR` mapping, the storing mount made the write, or the writer or leader has just failed. Only the first has an expected failure. |
-| Loss | U4 | A descriptor from before the stores; a mapper that is cut off or stopped; a failed writeback |
-| Loss | U8, K13, K15 | `umount -f`, a guard that is killed or stopped too, and older kernels. Their files have the attempts. |
-| Stale | U10 | The stale byte is not reproduced. Twelve tests timed out on 6.12 beside load, about 300 did not run on 6.1, and one write gave an unexplained `EIO`. Run them on a quiet machine, then add the mapping tests on 6.12 to CI. |
-| Wrong answer | T238, U36, T422 | T238 was not attempted, and has no expected failure. T433 may have been U36. `access(W_OK)` still ignores the immutable flag for uninspectable and 32-bit callers. |
-| Failed calls | T454 | Let a reader fetch from former members, or let a move wait for a fragment that its source has. It needs a deterministic test, and the simulation tolerates it meanwhile. |
-| Collapse | T455 | A handoff on 60 nodes and 300 mounts of one machine [did not finish in 240 s](design/where-the-time-goes.md#60-nodes-and-300-mounts-did-not-finish). Compare 30da106c first: it may be a regression. Two writes failed. It has no expected failure. |
-| Space | U23, T102, T13 | Not attempted. The first two need a new disk format. |
-| Stalls | T228 | One slow node now gives up its leadership, after 7 to 13 s. Neither that nor T229's fix has run on separate machines, or with 2,000 sessions. |
-| Stalls | U41, T404, U6 | One attempt at U41 failed. An `open` waited 12 s for the flush of another mount's continuous stores. Mapped idle files are renewed without a bound, and no limit refuses `open`. |
-| Failed calls | K34, T233, T223 | `open` with a read-only credential fails from a delay of 1.4 s. Syncs of 9 s elect nobody. U6's fix widened T223 to mounts with over 8,192 open files. |
-| Failed calls | U7, U50, T26, T232, T414 | Each is narrowed. U7 needs a kernel before 6.16, and has no expected failure. |
-| Failed calls | T113, T222, N36, T91, T44, T142, K20, T28, T204, N19, T234 to T237, T473 | Not worked on. T28, T473 and the rests of T234, T236 and T237 have no expected failure. |
-| Checks | U43 to U46 | Two exemptions of the simulation were reviewed as weaker, and must be undone: that for T454, and the following. The torn-read test of U45 still has 3 MiB under the race detector. The simulation omits its check of cached sizes for 11 s after it ends a live session, and `TestMountWithoutGuardExits` may meet a replaced guard ([review](design/test-changes.md)). T404, T414 and the rests of U6, U8, U50, K13, T228 and T233 have no expected failure, and T415 has no test. CI omits the concurrent test with faults, the scripts of fixed bugs, the planted bugs and Linux 6.12. The snapshot soak misses a removed pause. K14 and T26 have markers that pass either way. Tests that check a commit through a new remote `open` are weaker, because that now flushes. |
+| Loss | N16 | A cut-off mount now usually reports it. Give the guard its own pipes for a stopped mount, and serve dirty files first. |
+| Loss | U51 | The observer is another `O_RDWR` mapping, the storing mount made the write (which needs a field of the transaction), or the writer has just failed. |
+| Loss | U4 | A descriptor from before the stores; a stopped mapper, whose proof was refuted; a failed writeback; a failed registration before a failover |
+| Loss | U8, K13, K15, U10 | `umount -f`, a guard that is killed, stopped or starved too, and older kernels. Their files have the attempts. |
+| Wrong answer | T524, T522 | One of 1,506 trials of concurrent exchanges lost a bind mount, for no known cause. Uninspectable callers remain. |
+| Wrong answer | T238, T422, U36 | The first two remain for uninspectable callers. U36 has not recurred, and T433 may have been it. |
+| Hang | T559 | Bound the extension of a timeout while the range commits nothing. |
+| Collapse | T455, T228 | 30da106c collapses alike. An idle cluster of 12 nodes and 50 mounts takes 2.2 cores: stop the timers of idle mounts, and pause the balancing of leaders. No fix of these has run on separate machines, or with 2,000 sessions. |
+| Failed calls | T521 | A regression of its fix: a change that fails in an outage delays the locks of other files. Record the owners instead of the inodes. |
+| Failed calls | T233, K34, T530 | Extend timeouts by the sync latency. `open` with a read-only credential fails from a delay of 1.4 s. T530 needs a field in the heartbeat. |
+| Memory | T570 | Compare heap profiles of a mount after 10 and 40 minutes of the soak, and compare 30da106c. |
+| Space | U23, T13, T102 | The first two need a redesign, and were not attempted. T102 is narrowed. |
+| Stalls | U41, T404, U6 | One attempt at U41 failed. T404 is a regression of U4's fix, and no way to narrow its wait was found. No limit refuses `open`. |
+| Failed calls | T555 to T558 | Deviations of `cp -r`, with no attempt. T558 is a regression of U4's fix. |
+| Failed calls | U7, U50, T26, T232, T223, T414 | Each is narrowed, except that U6's fix widened T223. T232 and T570 fail the strict soak. |
+| Failed calls | T113, T222, N36, T91, T44, T142, K20, T28, T204, N19, T234 to T237, T473 | Not worked on |
+| Checks | U43, U44, U46 | CI omits the concurrent test with faults, the scripts of fixed bugs, the planted bugs and Linux 6.12. The snapshot soak misses a removed pause. K14 and T26 have markers that pass either way. Three [changed tests](design/test-changes.md) are weaker, two of them only on older kernels. So are those that check a commit through a new remote `open`, which now flushes. |
 
-## Not run on this code
+These have no expected failure: T570, U10, the rests of T521 and T524, T232's further errnos, U51 after the failure of its writer, and U4 with a stopped mapper or a failed registration. These fixes have no test: T521 for timeouts, writebacks, copies and a truncating `CREATE`, the third order of T524, and 85708706.
 
-- The strict soaks: an hour, and 30 minutes each with cut links and with snapshots. The overload soak.
-- The concurrent test for 20 minutes with faults and without, in one run each. The history check with 36 mounts, which last ran at a410e5a1.
-- All of the defect scripts, `make known-bugs`, `make planted-bugs` and pjdfstest.
-- No independent test has aimed at the fixes of T450 to T452's second form, T228, T229, T233, K34, U40, T440, T453, K13, T260 to T268, T242, U32, T460 to T464, T470 to T472 and the log's scrub, or at the second fixes of quotas, mappings and the guard.
+## The last checks
+
+No strict soak has passed. All ran beside other load, with their disks in memory, and none has the fixes of T502 and T524.
+
+| Check | Commit | Result |
+|---|---|---|
+| Strict soak, one hour, seed 5103 | 9d1c6c1c | Of 5.4 million calls and 395 faults, one call got T232's `EPERM`, and four took 2.0 to 2.4 s. It found T570. |
+| With snapshots, 30 minutes on 7 cores, seed 5102 | 5d57cf66 | No wrong result in 1.6 million calls and 536 snapshots. 85 calls took 2 to 4.5 s. |
+| With cut links, the same, seed 5101 | c42a2827 | It found [T550](bugs/t550-stale-name-after-local-rename.md), since fixed. 188 of 1.7 million calls took 2 to 4.4 s. |
+| The concurrent test, 7 × 3 minutes with faults and the same without | 1f3c4fe3 | Passed. Its harness ends one run after 4 minutes. |
+| [The promises against recorded calls](design/promise-verdicts.md), also with 36 mounts | df8d7194 | No loss or stale read in 1.05 million calls. T559 and T232 violate two promises, and most of the others were not checked. |
+| The defect scripts | c42a2827 | 169 of 179. See below. |
+| pjdfstest | c42a2827 | 8,798 of 8,798 |
+| The mount's 488 tests on [Linux 6.12 and 6.1](bugs/u10-failures-on-older-kernels.md) | Up to 2d3d0450 | 438 and 317 passed, one failed on 6.12, and 18 and 17 did not finish. |
+| `make demo` in a fresh clone | a08c3171 | Passed |
+
+| Scripts that did not pass | Cause |
+|---|---|
+| `inactive_mount_reports_end_of_file`, `closed_gate_kill_gives_eperm`, `expiry_loses_pinned_read`, `node_outage_inflates_snapshot` | K15, T232, N16 and U23 |
+| `transactions_exceed_quota`, `read_only_forges_file_version`, `renewal_ignores_replaced_nodes` | Their set-ups meet the fixes of U33 and U18, and an expired credential. |
+| `k27_leader_change_restarts_wait`, `stale_store_blocks_refill` | Each failed beside load, and passed once afterwards. The first had a write of 4.5 s. The second ended its wait before the stale store existed. |
+| `open_listings_exhaust_holds` | Twice, beside a load average of over 200. In the run that was read, handshakes timed out and 1,237 sessions expired, which resembles T455. It was not run on a quiet machine. |
+
+Not run: the overload soak, `make known-bugs`, `make planted-bugs`, and the scripts three times each.
 
 ## Leads
 
+- Under the race detector, beside a load average of about 200, `TestManyConcurrentWritesKeepEveryByte` gave `EIO` after 25 s without a step, and the set-up of `TestKilledMountEndsWriteFromItsOwnMapping` timed out. Four other tests exceeded their limits.
 - One kernel `WARNING` in `fuse_evict_inode` at 6055025f, at the exit of a mount during `syncfs`. d7a976cd fixes its cause by reading, and no test forces it.
-- A `--read-only` mount that is remounted `rw` accepts stores that `syncfs` skips (one run).
+- An LMDB process once hung for 40 s after an isolation had killed its peers. It may be the robust mutex.
+- By reading, a write through `O_WRONLY` may mix with another mount's earlier unsynced stores to the same bytes.
 - `flock(LOCK_NB)` took 5 s while the holder repeated `close(dup(fd))`. One of 1,100 lock handoffs gave `EAGAIN`, in a run with faults.
 - A killed mapper leaves the count of writable caches too high for good, which costs that file a round trip for each open.
-- An abandoned `write` may commit after a lock on another file has been released (by reading).
-- The script of U38 had 879 failed listings once, beside a load average of 200.
-- K9's three causes are fixed, but its last failure, 1 of 627 batches, did not recur before the fixes either. On 6.1 and 6.12, a torn name can equal another cached entry (by reading).
+- Two ranges once stayed on a stalled leader for 6 s after their transfers had begun.
+- On 6.1 and 6.12, a torn name of equal length can equal another cached entry (by reading).
+- The count of unreadable chunks can lag, which weakens T502's check of a stopped node, and a canceled decommission also ends an earlier drain (both by reading).
+- `cp -r CLONE/p MOUNT/p/sub` may take the clone's subdirectory for its destination, and `--update` takes a local directory of mode 1500 for incomplete (both by reading).
 - The clone's check of an ownerless engine is skipped for a block-level copy, and a `deferred-restore` that 30da106c ignored is applied by a later upgrade. A promoted clone that shares a marker directory with a restored original may supersede it (all by reading).
-- `fsck` may call a file unreadable while its last copy's node is only down.
 - With seven or more nearly full nodes, the repair of a lost one can probably still cause `ENOSPC` (by calculation). An engine that only 30da106c has opened has no recorded owner.
-- Independent history checks found no wrong result in 1.3 million calls at 30da106c, in 1.25 million at a410e5a1 with over 50 power cuts, and in 293,000 on the later fixes of mappings. Eight histories were undecided.
-- Not yet checked independently: faults while a merge is frozen; recoveries with erasure coding; mounts of ordinary users; the time bounds S3, S20 and S23; B6, B7 and B9.
+- No independent test has run the fixes of T228, T229, T233, T440, T422, T520, T521, T552 and T554, mounts of ordinary users, the 5+3 code, or the time bounds S3, S20 and S23.
 
 # The targets of version 4
 

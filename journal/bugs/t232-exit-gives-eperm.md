@@ -13,3 +13,5 @@
 **Tests.** `TestUnmountEndsCallAtReadGateWithENOTCONN`. The script `closed_gate_kill_gives_eperm` is the expected failure, and its control uses SIGTERM.
 
 **The guard of K15 widened one race,** which `TestIsolatedOrKilledMountFailsAndRecovers` showed in one of three CI runs. The connection now outlasts a killed mount until its guard aborts it, and the kernel ends a request that is queued at that instant with `ECONNABORTED`. `cluster kill-mount` therefore waits for the guard too. `TestMountErrorsNameTheirRemedy` kills its mount itself, and now repeats a call that got that error; nobody else has reviewed that change. Left to try: let the guard empty the queue just before its abort.
+
+**Further errnos.** An independent test got `EIO` from 131 of 200 writes of 4 MiB that SIGKILL interrupted, and `ECONNABORTED` from 98 of 100 at SIGTERM. Neither has a test. The strict soak with seed 5103 met the `EPERM` once, at the kill of a mount.

@@ -22,3 +22,5 @@
 **What remains**, by reading. A revalidation that the mount cannot recognize still rebinds, so the second order remains for a caller that it cannot inspect. A mount that another namespace has made within the last second can be attributed to the wrong directory. The branches that give `EINTR` to a late revalidation still have no bound. Only Linux 7.3 was tested; by its source, 6.12 detaches an entry whose revalidation overlaps a local exchange. The script `exchanges_leave_name_interrupted` inspects every caller, and no longer shows the bug.
 
 **Cost.** One more search for mounts when a directory with a bind mount has replaced a cached name. Exchanges of directories make two `poll` calls, and cause one search a second.
+
+**An independent test of the fix** had no endless `EINTR` in 1,506 trials, against 6 of 122 at c42a2827, and no violation in 204,385 recorded calls. One trial across three parents still lost its bind mount, against 4 of 122. That has no known cause and no test. Exchanges that race with remote ones fail more often with a transient `EINTR` or `ESTALE`: 81 times in 219 trials, against 11 in 193 just before the fix, and none in 100 at c42a2827. The fix stays, because a lost bind mount sends writes to the directory beneath it.

@@ -1,5 +1,31 @@
 # What the bug fixes cost
 
+## At a08c3171
+
+The method is that of d91fcbb below. The host disturbed the first pair: the virtual processors waited 1,169, 2 and 1 s in the runs of 30da106c, and 333, 2 and 5 s in the others. In both quiet pairs, the new code was slower at small files by 7 to 10%, in one directory by 9%, and at appends, 4 KiB writes and `ls -l`. That was not traced to a fix.
+
+| Case | 30da106c | a08c3171 | Ratio |
+|---|---|---|---|
+| 4 KiB write, ms | 2.91, 1.12, 1.13 | 2.29, 1.15, 1.24 | 1.10 |
+| Appends/s | 4,291, 19,190, 19,520 | 5,233, 19,030, 18,020 | 0.94 |
+| Small files/s | 382, 2,279, 2,239 | 423, 2,124, 2,021 | 0.90 |
+| The same in one directory | 221, 702, 700 | 184, 637, 636 | 0.91 |
+| `stat`/s | 5,107, 23,990, 29,970 | 4,337, 28,510, 28,930 | 1.19 |
+| `ls -l`, s | 2.22, 1.06, 0.982 | 1.66, 1.07, 1.24 | 1.17 |
+| 32 KiB reads, MB/s | 244, 461, 473 | 296, 471, 455 | 0.99 |
+| 4 MiB reads, MB/s | 974, 1,880, 1,950 | 1,192, 1,885, 1,738 | 0.92 |
+| Skewed reads/s | 4,652, 60,320, 56,790 | 11,350, 62,150, 52,330 | 0.92 |
+| 16 writers of one file, MB/s | 161, 616, 649 | 378, 688, 604 | 0.98 |
+| Handoff, 1 × 16 KiB, GB/s | 0.00477, 0.0105, 0.0108 | 0.00962, 0.0114, 0.0102 | 0.98 |
+| 1 × 128 KiB | 0.022, 0.0526, 0.0542 | 0.0554, 0.0563, 0.0538 | 1.05 |
+| 1 × 4 MiB | 0.155, 0.293, 0.292 | 0.3, 0.291, 0.289 | 1.00 |
+| 64 × 16 KiB | 0.0413, 0.132, 0.163 | 0.173, 0.161, 0.149 | 1.22 |
+| 16 × 1 MiB | 0.239, 0.448, 0.634 | 0.451, 0.601, 0.347 | 1.01 |
+| 8 × 4 MiB | 0.278, 0.534, 0.349 | 0.415, 0.365, 0.395 | 1.13 |
+| 8 × 4 MiB, CPU s/GB | 19.1, 14.8, 14.1 | 13.9, 14.6, 13.5 | 0.94 |
+
+The journal files of N16, T238, T455, T502, T511, T521, T522 and T524 have their own costs.
+
 ## At 5eff448f
 
 The method is that of the next section. The virtual processors waited 15, 23 and 9 s in the runs of 30da106c, and 7, 2 and 2 s in the others, which favors the new code. In no case are all three new runs worse than all three old ones. The worst medians are those of the handoff with 8 × 4 MiB and of the 4 MiB reads.

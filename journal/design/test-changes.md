@@ -537,6 +537,6 @@ A reviewer who wrote none of them read every change to an existing test in that 
 
 ## After that review
 
-`TestDecommissionWaitsForThePartsThatAFormerMemberRetains` has lost the marker of T502, and also runs with fragments. It calls `DecommissionWithoutLoss`, as the command now does, and expects its error instead of a deadline of 30 s. Unreviewed.
+`TestDecommissionWaitsForThePartsThatAFormerMemberRetains` has lost the marker of T502, and also runs with fragments. It calls `DecommissionWithoutLoss`, as the command now does, and expects its error instead of a deadline of 30 s. A reviewer found that stricter.
 
-In `TestRenameOfDirectoryWithBindMountHasOneWinner`, the revalidation of the new name now has an uninspectable caller. Since [T524](../bugs/t524-exchanges-leave-name-interrupted.md), no other one gives the directory the new binding that this case needs. Unreviewed.
+In `TestRenameOfDirectoryWithBindMountHasOneWinner`, the revalidation of the new name now has an uninspectable caller. Since [T524](../bugs/t524-exchanges-leave-name-interrupted.md), no other one gives the directory the new binding that this case needs. A reviewer found the same assertions, and **slightly weaker** coverage: no inspectable revalidation remains in it.
