@@ -493,6 +493,7 @@ Each entry records a decision or a bug as it was understood when it was written,
 | [t558-copy-fails-on-own-flush](bugs/t558-copy-fails-on-own-flush.md) | T558: `cp -r` fails for a file with unsynced mapped stores |  |
 | [t559-paused-majority-extends-timeout](bugs/t559-paused-majority-extends-timeout.md) | T559: calls wait for minutes while a majority answers only intermittently |  |
 | [t570-mount-memory-grows](bugs/t570-mount-memory-grows.md) | T570: a mount's memory grows during the soak |  |
+| [t571-seed-does-not-replay](bugs/t571-seed-does-not-replay.md) | T571: a seed of the simulation did not replay |  |
 | [u37-reservation-queue](bugs/u37-reservation-queue.md) | U37: a reservation queue that advances times out |  |
 | [u38-listings-exhaust-holds](bugs/u38-listings-exhaust-holds.md) | U38: open listings exhaust the holds of a range |  |
 | [u39-transactions-exhaust-memory](bugs/u39-transactions-exhaust-memory.md) | U39: open transactions take the memory of a mount without a limit |  |

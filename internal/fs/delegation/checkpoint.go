@@ -62,7 +62,7 @@ func (h *holder) run(ctx context.Context) {
 	if nextLog != nil {
 		h.successor = h.stream.replaceHolder(nextLog, h.lockSessionID, committer.result)
 	}
-	m.holders.Delete(h)
+	m.holders.Delete(h.sequence)
 	if m.holderCount.Add(-1) == 0 {
 		m.recordPool.evictAll()
 	}

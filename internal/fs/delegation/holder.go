@@ -35,6 +35,8 @@ type holder struct {
 	manager *Manager
 	stream  *Stream
 	grant   *wire.Delegation
+	// sequence is the key in Manager.holders.
+	sequence uint64
 	// lockSessionID is the session whose pin the delegation covers, or 0.
 	lockSessionID uint64
 	log           *logclient.Writer
@@ -96,7 +98,8 @@ func startHolder(stream *Stream, log *openLog, lockSessionID uint64, result *con
 	h.budget.TryAcquire(wire.MaxHolderBytes)
 	h.raiseBufferLimit(result.Outcome.BufferBytes)
 	m.holderCount.Add(1)
-	m.holders.Store(h, nil)
+	h.sequence = m.lastSequence.Add(1)
+	m.holders.Store(h.sequence, h)
 	m.kv.AddHolder(h)
 	go func() {
 		defer m.tasks.EndTask()

@@ -51,8 +51,10 @@ type Manager struct {
 	budget     *semaphore.Weighted
 	// bufferedBytes is the part of budget that holders have.
 	bufferedBytes, holderCount atomic.Int64
-	// holders has a key for each *holder that has not ended.
-	holders sync.Map
+	// holders maps the sequence of each *holder that has not ended to it. With
+	// pointers as keys, the order of Range would depend on addresses, and no seed would replay.
+	holders      sync.Map
+	lastSequence atomic.Uint64
 
 	counters   counters
 	longWrites longWriteTracker
@@ -80,7 +82,7 @@ func (m *Manager) Close() {
 	ctx, cancel := context.WithTimeout(m.lifetime, closeTimeout)
 	defer cancel()
 	var returns sync.WaitGroup
-	for held := range m.holders.Range {
+	for _, held := range m.holders.Range {
 		returns.Go(func() { _ = held.(*holder).Return(ctx) }) // The log has every acknowledged write.
 	}
 	returns.Wait()
